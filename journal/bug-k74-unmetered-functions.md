@@ -14,9 +14,12 @@ cancellation inside a call. RE2/J parses in quadratic time, and `\w` was transla
 - These, `LIKE`, `jsonb` containment, numeric conversions and the compilation of long patterns report their work to `WorkMeter`, which charges the active
   budget and polls the statement's cancellation. Compiling a view's expressions under a budget instead would have deferred every change of a view that
   calls `power` or `format`, whose costs count as unbounded.
-- A pattern with more than 12 such classes is compiled for the blocks of code points that its text has.
+- A search by a regular expression or for a substring, `btrim` and the planner's steps report to `WorkMeter` too. RE2/J no longer skips to a literal prefix with `String.indexOf`; that cost was not measured.
+- RE2/J compiles a translation of more than 192 Ki characters one class, or 32 Ki characters of one, at a time, and `RegexAutomaton` searches for it.
+- The cache of patterns is limited to an estimated 32 MiB instead of 256 entries.
 
-**Still open.** Compiling and matching a regular expression cannot be interrupted, and a text with characters of very many scripts still makes
-the former slow. Searching for a long substring, and arithmetic on huge numerics, are charged only in folds. A worker finishes a row of a cancelled read.
+`sqrt`, `power` and `trim_scale` of numerics with 131,000 digits took at most 0.4 s, so they stay uninterruptible.
 
-**Test.** `CostlyFunctionTest`. `KnownProgressIssuesTest.regularExpressionMatchObeysStatementTimeout`, expected to fail, shows the open part.
+**Still open.** A worker finishes a row of a cancelled read, because reads have no cancellation message.
+
+**Test.** `CostlyFunctionTest` and `CostlyExpressionTest`.

@@ -6,8 +6,7 @@
 
 **Cause.** The view's plan had the old width of `pg_type`. Release 0.3.0 refuses to capture a group that a repetition can skip, also in stored expressions.
 
-**Fix.** The upgrade [plans views again](bug-k55-upgrade-keeps-old-plans.md). A NULL test of `regexp_match` captures no groups, at no cost. A stored
-expression that uses the text of such a group is still refused, because the old result could differ from PostgreSQL's.
+**Fix.** The upgrade [plans views again](bug-k55-upgrade-keeps-old-plans.md). Groups are [captured by PostgreSQL's rules](bug-k140-regular-expression-groups.md), so none is refused. A stored
+expression gets PostgreSQL's result where that of 0.2.0 differed from it.
 
-**Tests.** `UpgradedDefinitionsTest`; `FailingRowTest.constraintThatOnlyTestsForAMatchAcceptsAnyGroups`.
-`KnownUpgradeIssuesTest.constraintThatUsesASkippableGroupAcceptsValidRows` is expected to fail.
+**Tests.** `UpgradedDefinitionsTest`, `FailingRowTest.constraintThatOnlyTestsForAMatchAcceptsAnyGroups`, and the table `labels` in `expressions.sql`.

@@ -6,6 +6,7 @@
 
 **Cause.** The `StackOverflowError` ends the session's thread, because only other paths convert it to 54001.
 
-**Open.** No fix has been attempted.
+**Fix.** An overflow inside RE2/J becomes an abort with 54001 where it occurs, so it takes the path of a cancellation and is never stored as a row's error.
+The gateway's handlers that clean up after a failed statement also run for a `StackOverflowError` from another source.
 
-**Test.** An expected failure in `KnownExpressionIssuesTest`.
+**Test.** `CostlyExpressionTest.stackOverflowInASmallWriteKeepsTheSession`.

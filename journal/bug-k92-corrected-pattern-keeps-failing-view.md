@@ -6,6 +6,6 @@
 
 **Cause.** From reading: a reader evaluates the changes since the progress of the hidden table, which include the failing row. `FragmentChanges.requiresRecomputation` does not hold for 54001.
 
-**Open.** No fix has been attempted.
+**Fix.** It now does, so the reader evaluates the definition, which has only the current rows. A read whose current rows overflow the stack does so twice.
 
-**Test.** An expected failure in `KnownExpressionIssuesTest`.
+**Test.** `CostlyExpressionTest.joinViewIsReadableOnceARowThatOverflowsTheStackIsCorrected`.

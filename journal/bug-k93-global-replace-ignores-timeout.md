@@ -6,6 +6,6 @@
 
 **Cause.** Each takes quadratic time, and none polls the cancellation between its steps.
 
-**Open.** No fix has been attempted.
+**Fix.** RE2/J reads the text through a `CharSequence` that reports to `WorkMeter`. The `jsonb` operators `?|`, `?&` and `-` look keys up in a set, and so are no longer quadratic.
 
-**Test.** An expected failure in `KnownExpressionIssuesTest`.
+**Test.** `CostlyExpressionTest.longCallsObeyTheTimeout` and `jsonbKeysAreLookedUpWithinTheTimeout`.

@@ -2,7 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
@@ -95,9 +95,15 @@ public final class FragmentChanges {
         return Collections.unmodifiableSet(divisibleTableIds);
     }
 
-    /** Returns whether {@code failure} means that a range of changes is no longer retained, too large to hold, or not enough to go by. */
-    public static boolean requiresRecomputation(SqlException failure) {
-        return failure.getState() == SqlState.SNAPSHOT_TOO_OLD || failure.getState() == SqlState.OUT_OF_MEMORY;
+    /**
+     * Returns whether {@code failure} means that a range of changes is no longer retained, too large to hold, or not enough to go by, or
+     * has a row that overflows the stack and may have been corrected since.
+     */
+    public static boolean requiresRecomputation(Throwable failure) {
+        SqlState state = SqlError.fromFailure(failure).state();
+        return state == SqlState.SNAPSHOT_TOO_OLD
+                || state == SqlState.OUT_OF_MEMORY
+                || state == SqlState.STATEMENT_TOO_COMPLEX;
     }
 
     /** Returns what brings a copy that reflects {@code progress} to {@code timestamp}. */

@@ -412,7 +412,7 @@ final class MaintainedFragmentReader {
                 Row change = AdditiveRows.multiply(update.row(), sign * update.diff(), keyColumns.size());
                 addCorrection(corrections, copies.toStoredOrder(change));
             }
-        } catch (SqlException e) {
+        } catch (SqlException | StackOverflowError e) {
             if (!FragmentChanges.requiresRecomputation(e)) {
                 throw e;
             }

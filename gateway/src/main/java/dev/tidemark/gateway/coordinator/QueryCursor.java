@@ -36,7 +36,7 @@ final class QueryCursor implements UpdateCursor {
                     new QueryCursor(dataflow, dataflow.hydrate(timestamp), query),
                     (StatementPlan.Query) plan.getPlan(),
                     environment.getLimits());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             dataflow.close();
             throw e;
         }

@@ -338,7 +338,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
                 page.updates().forEach(unevaluatedRows::add);
             });
             openStage().verifyReferences(state.getSource());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             unevaluatedRows.close();
             throw e;
         }

@@ -66,7 +66,7 @@ final class CursorStore {
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_CURSOR_COUNT + " cursors");
             }
             memory.reserveBytes(CURSOR_BYTES);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             rows.close();
             throw e;
         }
@@ -78,7 +78,7 @@ final class CursorStore {
         putCursor(declaration, savepointNumber, Cursors.create(copy::pollBatch, copy::close));
         try {
             rows.drain(copy::add);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             closeCursor(declaration.name());
             throw e;
         }
@@ -129,7 +129,7 @@ final class CursorStore {
     void sendFetchedRows(String name, Runnable sender) {
         try {
             sender.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             if (cursors.get(name) instanceof Cursor cursor) {
                 cursor.failed = true;
             }

@@ -9,10 +9,13 @@ import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class PreparedStatement {
 
     private final PlanCache planCache;
     private final String text;
+    private final String zoneName;
     private final List<SqlType> parameterTypes;
     private final int[] declaredOids;
     private final @Nullable Row literalValues;
@@ -41,7 +45,9 @@ final class PreparedStatement {
             long planBytes,
             CompiledStatement compiled,
             int[] declaredOids,
-            @Nullable Row literalValues) {
+            @Nullable Row literalValues,
+            String zoneName) {
+        this.zoneName = zoneName;
         this.planCache = planCache;
         this.text = text;
         this.planBytes = planBytes;
@@ -103,6 +109,16 @@ final class PreparedStatement {
     @Nullable
     Row getLiteralValues() {
         return literalValues;
+    }
+
+    /** Returns {@code settings} with the zone in which an execution reads the statement's literals. */
+    Map<String, String> addLiteralZone(Map<String, String> settings) {
+        if (zoneName.equals(settings.get(Intrinsics.TIME_ZONE_SETTING))) {
+            return settings;
+        }
+        Map<String, String> extended = new TreeMap<>(settings);
+        extended.put(Intrinsics.LITERAL_ZONE_SETTING, zoneName);
+        return extended;
     }
 
     CompiledStatement getLastPlan() {

@@ -109,7 +109,7 @@ final class ResultWriter {
         try {
             sentCount = streamRows(
                     portal, result.rows(), maxRowCount, target -> row -> writeDataRow(target, portal, row, zone));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             result.rows().close();
             throw e;
         }

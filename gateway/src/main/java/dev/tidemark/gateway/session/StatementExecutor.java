@@ -133,18 +133,21 @@ final class StatementExecutor {
         if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
             machine.answerQueue();
         }
-        StatementContext context =
-                new StatementContext(portal.getParameters(), startMicros, drawSeed(), settings.captureValues());
+        StatementContext context = new StatementContext(
+                portal.getParameters(),
+                startMicros,
+                drawSeed(),
+                portal.getStatement().addLiteralZone(settings.captureValues()));
         ZoneId zone = getZone();
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
         switch (compiled.getAction()) {
             case Action.Query query -> {
                 if (compiled.localQuery() instanceof LocalQuery local) {
                     Row row = local.evaluateRow(
-                            context, (index, current) -> applySettingChange(compiled, index, current));
+                            context, (index, current) -> applySettingChange(portal, compiled, index, current));
                     results.sendRows(portal, List.of(row), maxRowCount, getZone());
                 } else {
-                    applySettingChanges(compiled, query.plan().outputWidth(), context);
+                    applySettingChanges(portal, compiled, query.plan().outputWidth(), context);
                     ZoneId changedZone = getZone();
                     submitQuery(
                             portal,
@@ -168,10 +171,11 @@ final class StatementExecutor {
     }
 
     /** Runs the {@code set_config} calls of a query whose columns are all evaluated in {@code context}. */
-    private void applySettingChanges(CompiledStatement compiled, int columnCount, StatementContext context) {
+    private void applySettingChanges(
+            Portal portal, CompiledStatement compiled, int columnCount, StatementContext context) {
         StatementContext changed = context;
         for (int index : compiled.settingChanges().keySet()) {
-            changed = applySettingChange(compiled, index, changed);
+            changed = applySettingChange(portal, compiled, index, changed);
             Set<String> readNames = compiled.executables().getFirst().getSettingNames();
             if (index < columnCount - 1
                     && !changed.retainSettings(readNames).equals(context.retainSettings(readNames))) {
@@ -181,7 +185,8 @@ final class StatementExecutor {
     }
 
     /** Runs the {@code set_config} call of the column at {@code index}, if it is one, and returns the context for the next column. */
-    private StatementContext applySettingChange(CompiledStatement compiled, int index, StatementContext context) {
+    private StatementContext applySettingChange(
+            Portal portal, CompiledStatement compiled, int index, StatementContext context) {
         Evaluator[] change = compiled.settingChanges().get(index);
         if (change == null) {
             return context;
@@ -195,7 +200,10 @@ final class StatementExecutor {
                 change[2].isTrue(Row.EMPTY, context),
                 machine.getPosition());
         return new StatementContext(
-                context.parameters(), context.startMicros(), context.seed(), settings.captureValues());
+                context.parameters(),
+                context.startMicros(),
+                context.seed(),
+                portal.getStatement().addLiteralZone(settings.captureValues()));
     }
 
     private void submitQuery(
@@ -308,7 +316,7 @@ final class StatementExecutor {
             UpdateCursor rows = access.guardSubscription(Subscription.open(
                     resources.coordinator(), resources.activity().getCancellation(), request));
             return new StatementResult(0, Cursors.withCloseAction(rows, releasePermit));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             releasePermit.run();
             throw e;
         }

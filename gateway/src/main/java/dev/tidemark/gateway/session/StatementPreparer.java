@@ -13,6 +13,7 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.ddl.RelationChecks;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
@@ -24,6 +25,7 @@ import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +109,7 @@ final class StatementPreparer {
         PlannedStatement planned =
                 new PlannedStatement(new Action.Session((SessionCommand) fetch.node()), List.of(), columns);
         CompiledStatement compiled = CompiledStatement.compile(fetch, planned, Catalog.INITIAL);
-        return new PreparedStatement(planCache, fetch.text(), 0, compiled, NO_OIDS, null);
+        return new PreparedStatement(planCache, fetch.text(), 0, compiled, NO_OIDS, null, getZoneName());
     }
 
     private PreparedStatement prepareAdmittedText(String text, long planBytes, int[] declaredOids) {
@@ -138,7 +140,7 @@ final class StatementPreparer {
         if (infersInputTypes(compiled, declaredTypes) && refreshCatalog().version() != compiled.catalogVersion()) {
             compiled = planParsed(parsed, declaredTypes);
         }
-        return new PreparedStatement(planCache, parsed.text(), planBytes, compiled, declaredOids, null);
+        return new PreparedStatement(planCache, parsed.text(), planBytes, compiled, declaredOids, null, getZoneName());
     }
 
     private CompiledStatement planParsed(ParsedStatement parsed, List<SqlType> declaredTypes) {
@@ -180,7 +182,7 @@ final class StatementPreparer {
                         ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
             }
             return new PreparedStatement(
-                    planCache, normalized.sourceText(), planBytes, compiled, NO_OIDS, Row.of(values));
+                    planCache, normalized.sourceText(), planBytes, compiled, NO_OIDS, Row.of(values), getZoneName());
         } catch (SqlException _) {
             // The original text either needs its literals, or gives the error with the right position.
             return null;
@@ -264,5 +266,9 @@ final class StatementPreparer {
 
     private ZoneId getZone() {
         return resources.settings().getValues().zone();
+    }
+
+    private String getZoneName() {
+        return Objects.requireNonNull(resources.settings().captureValues().get(Intrinsics.TIME_ZONE_SETTING));
     }
 }

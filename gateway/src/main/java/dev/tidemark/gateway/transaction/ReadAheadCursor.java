@@ -58,7 +58,7 @@ final class ReadAheadCursor implements UpdateCursor {
                 }
             }
             return new ReadAheadCursor(batches, rows, work.acquireStreamingPermit(largeResults), memory);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             memory.close();
             rows.close();
             throw e;

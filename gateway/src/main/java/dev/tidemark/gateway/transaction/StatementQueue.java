@@ -100,7 +100,7 @@ final class StatementQueue {
                     statements.get(index).undoActions().forEach(deferredError::addUndoAction);
                 }
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             statements
                     .subList(index, statements.size())
                     .reversed()

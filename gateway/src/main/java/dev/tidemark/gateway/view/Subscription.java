@@ -159,7 +159,7 @@ public final class Subscription implements UpdateCursor {
         DataflowLimits limits = coordinator.getResources().openLimits(() -> cancellation);
         try {
             return new Subscription(coordinator, cancellation, request, start, limits);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             limits.memory().close();
             throw e;
         }

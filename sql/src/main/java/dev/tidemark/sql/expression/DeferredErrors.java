@@ -59,6 +59,7 @@ public final class DeferredErrors {
             try {
                 return Row.of(operand.evaluate(row, context), null);
             } catch (SqlException e) {
+                e.throwIfAbort();
                 return Row.of(null, encodeError(e.getError()));
             }
         };

@@ -22,7 +22,10 @@ public final class Intrinsics {
     private static final String SETTING = "$setting";
     private static final String REPRESENTATION = "$representation";
     private static final String ROW_ID = "$row_id";
-    private static final String TIME_ZONE_SETTING = "timezone";
+    public static final String TIME_ZONE_SETTING = "timezone";
+
+    /** The time zone in which the statement was prepared, if the session has changed its zone since. No client can set it. */
+    public static final String LITERAL_ZONE_SETTING = "$literal_timezone";
 
     /** The value of {@code now()}. */
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
@@ -57,7 +60,12 @@ public final class Intrinsics {
 
     /** Marks {@code value} as a literal, such as {@code 'today'}, that needs the statement context. A definition stores its value. */
     public static Expression createLiteral(Expression value) {
-        return new Expression.Call(LITERAL, List.of(value), value.type());
+        Expression zone =
+                new Expression.Coalesce(List.of(createSetting(LITERAL_ZONE_SETTING), TIME_ZONE), SqlType.TEXT);
+        return new Expression.Call(
+                LITERAL,
+                List.of(Expressions.rewrite(value, node -> node.equals(TIME_ZONE) ? zone : node)),
+                value.type());
     }
 
     public static boolean isLiteral(Expression node) {

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.function;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -88,7 +87,7 @@ final class ArrayFunctions {
         }
         return delimiter.isEmpty()
                 ? Iterators.singletonIterator(text)
-                : Splitter.on(delimiter).split(text).iterator();
+                : new TextSearch(delimiter).splitText(text).iterator();
     }
 
     static Row collectElements(Iterator<String> parts) {

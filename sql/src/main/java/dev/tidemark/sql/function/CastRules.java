@@ -200,7 +200,8 @@ final class CastRules {
                     TypeKind.BOOLEAN,
                     target,
                     ASSIGNMENT,
-                    (value, zone) -> fromText.convertValue(value.toString(), zone));
+                    (value, zone) -> fromText.convertValue(
+                            target == TypeKind.NAME ? value.toString().substring(0, 1) : value.toString(), zone));
         }
     }
 

@@ -74,7 +74,7 @@ public final class ExpressionCompiler {
             case Expression.Comparison comparison -> ComparisonCompiler.compileComparison(comparison);
             case Expression.AnyComparison comparison -> ComparisonCompiler.compileAnyComparison(comparison);
             case Expression.IsNull test -> {
-                Evaluator operand = compile(PatternFunctions.omitCapturedGroups(test.operand()));
+                Evaluator operand = compile(test.operand());
                 yield (row, context) -> operand.evaluate(row, context) == null;
             }
             case Expression.Not not -> {

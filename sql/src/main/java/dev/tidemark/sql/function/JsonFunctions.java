@@ -16,9 +16,11 @@ import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,8 @@ final class JsonFunctions {
                 (Jsonb inner, Jsonb outer) -> JsonOperations.containsValue(parseValue(outer), parseValue(inner)));
         registry.define(
                 "? jsonb_exists(jsonb,text):bool",
-                (Jsonb document, String key) -> JsonOperations.containsKey(parseValue(document), key));
+                (Jsonb document, String key) ->
+                        JsonOperations.collectKeys(parseValue(document)).contains(key));
         registry.define(
                 "?| jsonb_exists_any(jsonb,_text):bool",
                 (Jsonb document, Row keys) ->
@@ -101,11 +104,11 @@ final class JsonFunctions {
         registry.define(
                 "-(jsonb,text):jsonb",
                 (Jsonb document, String key) ->
-                        createJsonb(JsonOperations.removeKeys(parseValue(document), List.of(key))));
+                        createJsonb(JsonOperations.removeKeys(parseValue(document), Set.of(key))));
         registry.define(
                 "-(jsonb,_text):jsonb",
-                (Jsonb document, Row keys) ->
-                        createJsonb(JsonOperations.removeKeys(parseValue(document), Arrays.asList(keys.getValues()))));
+                (Jsonb document, Row keys) -> createJsonb(JsonOperations.removeKeys(
+                        parseValue(document), new HashSet<>(Arrays.asList(keys.getValues())))));
         registry.define(
                 "-(jsonb,int4):jsonb",
                 (Jsonb document, Long index) -> createJsonb(JsonOperations.updatePath(
@@ -166,7 +169,7 @@ final class JsonFunctions {
     private static List<Boolean> testKeys(Json json, Row keys) {
         return Arrays.stream(keys.getValues())
                 .filter(Objects::nonNull)
-                .map(key -> JsonOperations.containsKey(json, (String) key))
+                .map(JsonOperations.collectKeys(json)::contains)
                 .toList();
     }
 

@@ -9,9 +9,11 @@ import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +81,18 @@ final class JsonOperations {
         };
     }
 
-    static boolean containsKey(Json json, String key) {
-        return json instanceof Json.Mapping mapping
-                ? mapping.members().containsKey(key)
-                : toElements(json).contains(new Json.Scalar(key));
+    /** Returns the names of the members, or the string elements. */
+    static Set<String> collectKeys(Json json) {
+        if (json instanceof Json.Mapping mapping) {
+            return mapping.members().keySet();
+        }
+        Set<String> keys = new HashSet<>();
+        for (Json element : toElements(json)) {
+            if (element instanceof Json.Scalar(String text)) {
+                keys.add(text);
+            }
+        }
+        return keys;
     }
 
     static Json concatenate(Json left, Json right) {
@@ -96,7 +106,7 @@ final class JsonOperations {
     }
 
     /** Removes the members, or the string elements, that {@code keys} names. */
-    static Json removeKeys(Json json, List<?> keys) {
+    static Json removeKeys(Json json, Set<?> keys) {
         if (checkContainer(json) instanceof Json.Mapping mapping) {
             Map<String, Json> members = Json.createMembers(mapping.members());
             members.keySet().removeIf(keys::contains);

@@ -1,15 +1,12 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.re2j.Matcher;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlType;
-import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueMeter;
+import dev.tidemark.sql.value.WorkMeter;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
@@ -29,26 +26,12 @@ final class PatternFunctions {
                             StringFunctions.convertToLowerCase(text), StringFunctions.convertToLowerCase(pattern)),
             "~",
                     (text, pattern) ->
-                            RegularExpressions.createMatcher(text, pattern, "").find(),
+                            RegularExpressions.createMatcher(text, pattern, "").findNext(),
             "~*",
                     (text, pattern) ->
-                            RegularExpressions.createMatcher(text, pattern, "i").find());
+                            RegularExpressions.createMatcher(text, pattern, "i").findNext());
 
     private PatternFunctions() {}
-
-    /**
-     * Returns an expression that is NULL exactly if {@code value} is. For {@code regexp_match} it captures no groups, so it accepts
-     * the patterns whose groups are refused, as the stored constraints of release 0.2.0 need.
-     */
-    static Expression omitCapturedGroups(Expression value) {
-        if (!(value instanceof Expression.Call call && call.function().startsWith("regexp_match("))) {
-            return value;
-        }
-        Expression matches = new Expression.Call(
-                call.function().replace("regexp_match", "regexp_like"), call.arguments(), SqlType.BOOLEAN);
-        return new Expression.Case(
-                List.of(matches), List.of(Expressions.TRUE), new Expression.Constant(null, SqlType.BOOLEAN));
-    }
 
     static boolean isMatchOperator(String name) {
         return MATCH_OPERATORS.containsKey(name.startsWith("!") ? name.substring(1) : name);
@@ -80,7 +63,7 @@ final class PatternFunctions {
                                 arguments.getText(0),
                                 arguments.getText(1),
                                 RegularExpressions.checkNotGlobal(arguments.getOrDefault(2, "")))
-                        .find());
+                        .findNext());
         registry.defineWithOptional(
                 "regexp_match(text,text%s):_text",
                 optionalText,
@@ -106,9 +89,9 @@ final class PatternFunctions {
                         arguments.getText(2),
                         arguments.getOrDefault(3, "")));
         registry.define("regexp_count(text,text):int4", (String text, String pattern) -> {
-            Matcher matcher = RegularExpressions.createMatcher(text, pattern, "");
+            RegexMatcher matcher = RegularExpressions.createMatcher(text, pattern, "");
             long matchCount = 0;
-            while (findNext(matcher, text)) {
+            while (matcher.findNext()) {
                 matchCount++;
             }
             return matchCount;
@@ -123,8 +106,8 @@ final class PatternFunctions {
             throw SqlException.createUnsupported("substring with a SIMILAR TO pattern");
         });
         registry.define("regexp_substr(text,text):text", (String text, String pattern) -> {
-            Matcher matcher = RegularExpressions.createMatcher(text, pattern, "");
-            return matcher.find() ? matcher.group() : null;
+            RegexMatcher matcher = RegularExpressions.createMatcher(text, pattern, "");
+            return matcher.findNext() ? matcher.getGroup(0) : null;
         });
     }
 
@@ -158,23 +141,22 @@ final class PatternFunctions {
 
     /** Returns the groups of the first match, or of every match with flag {@code g}. A pattern without groups counts as one group. */
     static Stream<Row> findMatches(String text, String pattern, String flags) {
-        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        RegexMatcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
         return Stream.generate(() -> matcher)
                 .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
-                .takeWhile(_ -> findNext(matcher, text))
+                .takeWhile(_ -> matcher.findNext())
                 .map(_ -> {
-                    RegularExpressions.checkGroups(matcher, pattern, flags);
                     // Nested groups copy the same characters.
-                    ValueMeter.reserveBytes((long) matcher.groupCount() * (matcher.end() - matcher.start()));
-                    return Row.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                            .mapToObj(matcher::group)
+                    ValueMeter.reserveBytes((long) matcher.getGroupCount() * (matcher.getEnd() - matcher.getStart()));
+                    return Row.of(IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+                            .mapToObj(matcher::getGroup)
                             .toArray());
                 });
     }
 
     /** Splits lazily. It ignores an empty match at either end of {@code text} or directly after another match. */
     static Iterator<String> splitText(String text, String pattern, String flags) {
-        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        RegexMatcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
         return new AbstractIterator<>() {
             private int start;
             private boolean hasEnded;
@@ -184,10 +166,10 @@ final class PatternFunctions {
                 if (hasEnded) {
                     return endOfData();
                 }
-                while (findNext(matcher, text)) {
-                    if (matcher.end() > start && matcher.start() < text.length()) {
-                        String part = text.substring(start, matcher.start());
-                        start = matcher.end();
+                while (matcher.findNext()) {
+                    if (matcher.getEnd() > start && matcher.getStart() < text.length()) {
+                        String part = text.substring(start, matcher.getStart());
+                        start = matcher.getEnd();
                         return part;
                     }
                 }
@@ -197,31 +179,20 @@ final class PatternFunctions {
         };
     }
 
-    /** After an empty match, the matcher advances by one UTF-16 unit, so a match within a surrogate pair is skipped. */
-    private static boolean findNext(Matcher matcher, String text) {
-        while (matcher.find()) {
-            if (matcher.start() == text.length() || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private static String replaceMatches(String text, String pattern, String replacement, String flags) {
-        Matcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
+        RegexMatcher matcher = RegularExpressions.createMatcher(text, pattern, flags);
         StringBuilder result = new StringBuilder();
+        WorkMeter meter = new WorkMeter();
         int start = 0;
-        for (boolean continues = true; continues && findNext(matcher, text); continues = flags.contains("g")) {
-            if (replacement.indexOf('\\') >= 0) {
-                RegularExpressions.checkGroups(matcher, pattern, flags);
-            }
-            appendReplacement(result.append(text, start, matcher.start()), replacement, matcher);
-            start = matcher.end();
+        for (boolean continues = true; continues && matcher.findNext(); continues = flags.contains("g")) {
+            meter.addSteps(replacement.length());
+            appendReplacement(result.append(text, start, matcher.getStart()), replacement, matcher);
+            start = matcher.getEnd();
         }
         return result.append(text, start, text.length()).toString();
     }
 
-    private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+    private static void appendReplacement(StringBuilder result, String replacement, RegexMatcher matcher) {
         for (int index = 0; index < replacement.length(); index++) {
             char symbol = replacement.charAt(index);
             int escapeIndex = symbol == '\\' && index + 1 < replacement.length()
@@ -229,8 +200,8 @@ final class PatternFunctions {
                     : -1;
             if (escapeIndex < 0 || replacement.charAt(++index) == '\\') {
                 result.append(symbol);
-            } else if (escapeIndex <= matcher.groupCount()) {
-                result.append(Objects.requireNonNullElse(matcher.group(escapeIndex), ""));
+            } else if (escapeIndex <= matcher.getGroupCount()) {
+                result.append(Objects.requireNonNullElse(matcher.getGroup(escapeIndex), ""));
             }
             Texts.checkLength(result.length());
         }

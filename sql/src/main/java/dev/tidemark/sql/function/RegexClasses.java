@@ -5,9 +5,11 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.value.WorkMeter;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,7 +36,7 @@ final class RegexClasses {
             "\\S", symbol -> (symbol < '\t' || symbol > '\r') && symbol != 0x85 && !Character.isSpaceChar(symbol));
 
     private static final Map<String, String> COMPLETE_MEMBER_LISTS =
-            Map.copyOf(Maps.transformValues(LISTED_CLASSES, isMember -> listMembers(isMember, CodePointBlocks.ALL)));
+            Map.copyOf(Maps.transformValues(LISTED_CLASSES, RegexClasses::listMembers));
 
     /** The members of the other classes, for use between brackets. */
     private static final Map<String, String> CLASSES = Map.ofEntries(
@@ -54,14 +56,13 @@ final class RegexClasses {
             .filter(symbol -> Character.toLowerCase(symbol) != symbol || Character.toUpperCase(symbol) != symbol)
             .toArray();
 
+    private static final int BRACKET_PART_LENGTH = 32 << 10;
+
+    private final WorkMeter meter = new WorkMeter();
     private final boolean ignoresCase;
     private final boolean isNewlineSensitive;
-    private final CodePointBlocks blocks;
-    private final Map<String, String> memberLists = new HashMap<>();
 
-    /** The translation is exact for the texts whose characters are in {@code blocks}. */
-    RegexClasses(boolean ignoresCase, boolean isNewlineSensitive, CodePointBlocks blocks) {
-        this.blocks = blocks;
+    RegexClasses(boolean ignoresCase, boolean isNewlineSensitive) {
         this.ignoresCase = ignoresCase;
         this.isNewlineSensitive = isNewlineSensitive;
     }
@@ -74,19 +75,13 @@ final class RegexClasses {
         return symbol >= '0' && symbol <= '9';
     }
 
-    private @Nullable String findMembers(String className) {
-        if (!(LISTED_CLASSES.get(className) instanceof IntPredicate isMember)) {
-            return CLASSES.get(className);
-        }
-        return blocks.equals(CodePointBlocks.ALL)
-                ? COMPLETE_MEMBER_LISTS.get(className)
-                : memberLists.computeIfAbsent(className, _ -> listMembers(isMember, blocks));
+    private static @Nullable String findMembers(String className) {
+        return COMPLETE_MEMBER_LISTS.getOrDefault(className, CLASSES.get(className));
     }
 
-    private static String listMembers(IntPredicate isClassMember, CodePointBlocks blocks) {
-        IntPredicate isMember = symbol -> blocks.containsSymbol(symbol) && isClassMember.test(symbol);
+    private static String listMembers(IntPredicate isMember) {
         StringBuilder ranges = new StringBuilder();
-        for (int symbol = 0; symbol < blocks.getEndSymbol(); symbol++) {
+        for (int symbol = 0; symbol <= Character.MAX_CODE_POINT; symbol++) {
             if (isMember.test(symbol)) {
                 ranges.append(formatCharacter(symbol)).append('-');
                 while (symbol < Character.MAX_CODE_POINT && isMember.test(symbol + 1)) {
@@ -173,6 +168,7 @@ final class RegexClasses {
         StringBuilder result = new StringBuilder(isNegated ? "[^" : "[");
         Set<String> addedClasses = new HashSet<>();
         for (int index = 0, end; index < body.length(); index = end) {
+            meter.addSteps(1);
             end = findMemberEnd(body, index);
             String member = body.substring(index, end);
             if (findClass(member) instanceof String members) {
@@ -186,6 +182,18 @@ final class RegexClasses {
             }
         }
         return result.append(isNegated && isNewlineSensitive ? "\\n]" : "]").toString();
+    }
+
+    /** Splits a long translated bracket expression, which RE2/J parses in quadratic time, into several with the same negation. */
+    static List<String> splitBracket(String translation) {
+        String opening = translation.startsWith("[^") ? "[^" : "[";
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (int end; (end = translation.indexOf("}\\x{", start + BRACKET_PART_LENGTH) + 1) > 0; start = end) {
+            parts.add((start == 0 ? "" : opening) + translation.substring(start, end) + "]");
+        }
+        parts.add((start == 0 ? "" : opening) + translation.substring(start));
+        return parts;
     }
 
     private static int findMemberEnd(String body, int start) {

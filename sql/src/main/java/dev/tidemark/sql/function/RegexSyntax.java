@@ -1,18 +1,31 @@
 package dev.tidemark.sql.function;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
 import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One regular expression in PostgreSQL's syntax, parsed so that it can be printed in RE2's with other priorities. */
+/** One regular expression in PostgreSQL's syntax, parsed into a tree whose leaves are in RE2's. Any thread may use it. */
 final class RegexSyntax {
+    static final int UNBOUNDED = Integer.MAX_VALUE;
+
     /** The limit on the length of a pattern after its bounded repetitions are expanded. */
     private static final int MAX_EXPANDED_LENGTH = 10_000;
 
@@ -23,120 +36,206 @@ final class RegexSyntax {
     private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{(\\d{1,9})(,(\\d{0,9}))?\\})\\??");
     private static final Pattern UNSUPPORTED_GROUP = Pattern.compile("\\(\\?(<?[=!]|#)");
 
+    /** RE2/J copies the rest of the pattern for each member of a class, so parsing takes quadratic time. */
+    private static final int CHARACTER_PAIRS_PER_STEP = 4096;
+
+    /** A shorter translation is compiled wherever it is first needed, because the result is cached. */
+    private static final int MIN_CHARGED_LENGTH = 32 << 10;
+
+    /** RE2/J's parser cannot be cancelled, so it gets a longer translation one leaf at a time. */
+    private static final int MAX_COMPILED_LENGTH = 192 << 10;
+
+    private static final int BYTES_PER_ELEMENT = 1024;
+    private static final int BYTES_PER_CHARACTER = 4;
+
     private final String pattern;
+    private final int options;
     private final RegexClasses classes;
-    private final Group root;
+    private final Map<String, Text> leaves = new HashMap<>();
+    private final Map<Text, IntPredicate> symbolTests = new ConcurrentHashMap<>();
+    private final Piece root;
     private int position;
+    private int groupCount;
+
+    /** The length of the distinct leaves. */
     private int translatedLength;
+
+    /** The length of all leaves. */
+    private long printedLength;
+
     private boolean hasWordBoundary;
 
     /** Whether a subexpression matches as much or as little as it can. */
     enum Preference {
         NONE,
         LONGEST,
-        SHORTEST
-    }
+        SHORTEST,
+        /** Only a result of {@link #combineWith}. */
+        MIXED;
 
-    private sealed interface Atom {}
-
-    private record Text(String translation) implements Atom {}
-
-    private record Group(String opening, List<List<Piece>> branches) implements Atom {}
-
-    /** {@code quantifier} is empty if there is none, and lacks the mark of laziness. */
-    private record Piece(Atom atom, String quantifier, Preference preference, long expandedLength) {
-        boolean canRepeat() {
-            return !quantifier.matches("\\??|\\{(\\d+,)?0*[01]\\}");
-        }
-
-        boolean isOptional() {
-            return quantifier.matches("[*?]|\\{0+[,}].*");
+        Preference combineWith(Preference other) {
+            if (this == NONE) {
+                return other;
+            }
+            return other == NONE || other == this ? this : MIXED;
         }
     }
 
-    RegexSyntax(String pattern, RegexClasses classes) {
+    sealed interface Atom {}
+
+    /** An anchor, or a test of one symbol. */
+    record Text(String translation) implements Atom {}
+
+    /** {@code number} is 0 if the group does not capture. */
+    record Group(int number, List<List<Piece>> branches) implements Atom {}
+
+    /** {@code combinedPreference} and {@code hasCapture} cover all subexpressions. */
+    record Piece(
+            Atom atom,
+            int minCount,
+            int maxCount,
+            Preference preference,
+            Preference combinedPreference,
+            boolean hasCapture,
+            long expandedLength) {
+        Piece removeRepetition() {
+            return new Piece(
+                    atom,
+                    Math.max(0, minCount - 1),
+                    maxCount == UNBOUNDED ? UNBOUNDED : maxCount - 1,
+                    preference,
+                    combinedPreference,
+                    hasCapture,
+                    expandedLength);
+        }
+    }
+
+    /** {@code options} holds flags of {@link Pattern}. */
+    RegexSyntax(String pattern, int options) {
         this.pattern = pattern;
-        this.classes = classes;
-        root = parseGroup("(?:", 0);
+        // The translation lists both cases of each letter, because RE2/J's case folding never ends for some, such as
+        // U+1C80.
+        this.options = options & ~Pattern.CASE_INSENSITIVE;
+        classes = new RegexClasses(this.options != options, isNewlineSensitive());
+        root = createPiece(parseGroup(0, 0));
         if (position < pattern.length()) {
             throw createInvalid("parentheses () not balanced");
         }
     }
 
-    /** Returns the preference of the whole pattern, which is that of its first part that has one. */
-    Preference getPreference() {
-        return getPreference(root);
+    Piece getRoot() {
+        return root;
     }
 
-    /** Returns whether one round of a repetition can skip a capturing group in it. RE2 then keeps the text of an earlier round, and PostgreSQL does not. */
-    boolean hasSkippableRepeatedGroup() {
-        return hasSkippableRepeatedGroup(root, false, false);
+    int getGroupCount() {
+        return groupCount;
     }
 
-    private static boolean hasSkippableRepeatedGroup(Group group, boolean isRepeated, boolean isSkippable) {
-        boolean mayBeAbsent = isSkippable || (isRepeated && group.branches().size() > 1);
-        return (isSkippable && group.opening().equals("("))
-                || group.branches().stream()
-                        .flatMap(List::stream)
-                        .anyMatch(piece -> piece.atom() instanceof Group inner
-                                && hasSkippableRepeatedGroup(
-                                        inner,
-                                        isRepeated || piece.canRepeat(),
-                                        mayBeAbsent || (isRepeated && piece.isOptional())));
+    boolean isNewlineSensitive() {
+        return (options & Pattern.MULTILINE) != 0;
     }
 
     boolean hasWordBoundary() {
         return hasWordBoundary;
     }
 
-    /** Returns the pattern for RE2, with every quantifier lazy if {@code isLazy}, and its alternatives in reverse if {@code isReversed}. */
-    String print(boolean isLazy, boolean isReversed) {
-        return printAtom(root, isLazy, isReversed);
+    /** Returns the heap size of this tree and of what RE2 compiles from it. */
+    long estimateBytes() {
+        return BYTES_PER_ELEMENT * root.expandedLength()
+                + BYTES_PER_CHARACTER
+                        * (Math.min(printedLength, MAX_COMPILED_LENGTH) + pattern.length() + translatedLength);
     }
 
-    private static String printAtom(Atom atom, boolean isLazy, boolean isReversed) {
+    /** Returns a pattern that finds the start of each match, and the end of a longest one, or null if it would be too long. */
+    @Nullable
+    Pattern compileSearchPattern() {
+        if (printedLength > MAX_COMPILED_LENGTH) {
+            leaves.values().forEach(leaf -> symbolTests.put(leaf, compileSymbolTest(leaf)));
+            return null;
+        }
+        boolean isLazy = root.preference() == Preference.SHORTEST;
+        return compileTranslation(printPiece(root, isLazy), isLazy ? options : options | Pattern.LONGEST_MATCH);
+    }
+
+    IntPredicate getSymbolTest(Text leaf) {
+        return symbolTests.computeIfAbsent(leaf, this::compileSymbolTest);
+    }
+
+    private IntPredicate compileSymbolTest(Text leaf) {
+        boolean isNegated = leaf.translation().startsWith("[^");
+        List<Pattern> parts = RegexClasses.splitBracket(leaf.translation()).stream()
+                .map(part -> compileTranslation(part, options))
+                .toList();
+        IntPredicate test = symbol ->
+                isNegated != parts.stream().anyMatch(part -> part.matches(Character.toString(symbol)) != isNegated);
+        BitSet asciiMembers = new BitSet();
+        IntStream.rangeClosed(0, Ascii.MAX).filter(test).forEach(asciiMembers::set);
+        return symbol -> symbol <= Ascii.MAX ? asciiMembers.get(symbol) : test.test(symbol);
+    }
+
+    private Pattern compileTranslation(String translation, int flags) {
+        if (printedLength >= MIN_CHARGED_LENGTH) {
+            WorkMeter.chargeOperation((long) translation.length() * translation.length() / CHARACTER_PAIRS_PER_STEP);
+        }
+        try {
+            return Pattern.compile(translation, flags);
+        } catch (PatternSyntaxException e) {
+            throw createInvalid(e.getDescription());
+        } catch (StackOverflowError e) {
+            throw SqlException.createAbort(SqlError.fromFailure(e));
+        }
+    }
+
+    private static String printAtom(Atom atom, boolean isLazy) {
         return switch (atom) {
             case Text(String translation) -> translation;
-            case Group(String opening, List<List<Piece>> branches) ->
-                (isReversed ? branches.reversed() : branches)
-                        .stream()
-                                .map(branch -> branch.stream()
-                                        .map(piece -> printPiece(piece, isLazy, isReversed))
-                                        .collect(Collectors.joining()))
-                                .collect(Collectors.joining("|", opening, ")"));
+            case Group(int number, List<List<Piece>> branches) ->
+                branches.stream()
+                        .map(branch -> branch.stream()
+                                .map(piece -> printPiece(piece, isLazy))
+                                .collect(Collectors.joining()))
+                        .collect(Collectors.joining("|", number == 0 ? "(?:" : "(", ")"));
         };
     }
 
-    private static String printPiece(Piece piece, boolean isLazy, boolean isReversed) {
-        boolean hasMark = !piece.quantifier().isEmpty() && (isLazy || piece.preference() == Preference.SHORTEST);
-        return printAtom(piece.atom(), isLazy, isReversed) + piece.quantifier() + (hasMark ? "?" : "");
-    }
-
-    private static Preference getPreference(Atom atom) {
-        if (!(atom instanceof Group group)) {
-            return Preference.NONE;
+    private static String printPiece(Piece piece, boolean isLazy) {
+        String atom = printAtom(piece.atom(), isLazy);
+        if (piece.minCount() == 1 && piece.maxCount() == 1) {
+            return atom;
         }
-        return group.branches().size() > 1
-                ? Preference.LONGEST
-                : group.branches().getFirst().stream()
-                        .map(Piece::preference)
-                        .filter(preference -> preference != Preference.NONE)
-                        .findFirst()
-                        .orElse(Preference.NONE);
+        return atom + "{" + piece.minCount() + "," + (piece.maxCount() == UNBOUNDED ? "" : piece.maxCount())
+                + (isLazy ? "}?" : "}");
     }
 
-    private static long measureAtom(Atom atom) {
-        return atom instanceof Group group
-                ? 1
-                        + group.branches().stream()
-                                .flatMap(List::stream)
-                                .mapToLong(Piece::expandedLength)
-                                .sum()
-                : 1;
+    /** Returns the preference of the first of {@code pieces} that has one. */
+    static Preference getPreference(List<Piece> pieces) {
+        for (Piece piece : pieces) {
+            if (piece.preference() != Preference.NONE) {
+                return piece.preference();
+            }
+        }
+        return Preference.NONE;
+    }
+
+    /** Returns {@code atom} without a quantifier. */
+    static Piece createPiece(Atom atom) {
+        if (!(atom instanceof Group(int number, List<List<Piece>> branches))) {
+            return new Piece(atom, 1, 1, Preference.NONE, Preference.NONE, false, 1);
+        }
+        Preference preference = branches.size() > 1 ? Preference.LONGEST : getPreference(branches.getFirst());
+        Preference combined = preference;
+        boolean hasCapture = number > 0;
+        long expandedLength = 1;
+        for (Piece piece : Iterables.concat(branches)) {
+            combined = combined.combineWith(piece.combinedPreference());
+            hasCapture |= piece.hasCapture();
+            expandedLength += piece.expandedLength();
+        }
+        return new Piece(atom, 1, 1, preference, combined, hasCapture, expandedLength);
     }
 
     /** Parses up to the closing parenthesis. It refuses a pattern whose nesting or expansion would exhaust the stack or the heap. */
-    private Group parseGroup(String opening, int depth) {
+    private Group parseGroup(int number, int depth) {
         List<List<Piece>> branches = new ArrayList<>(List.of(new ArrayList<>()));
         long expandedLength = 0;
         while (position < pattern.length() && pattern.charAt(position) != ')') {
@@ -152,29 +251,38 @@ final class RegexSyntax {
                 throw createInvalid("regular expression is too complex");
             }
         }
-        return new Group(opening, branches);
+        return new Group(number, branches);
     }
 
     private Piece parseQuantifier(Atom atom) {
+        Piece single = createPiece(atom);
         Matcher matcher = matchQuantifier();
         if (matcher == null) {
-            return new Piece(atom, "", getPreference(atom), measureAtom(atom));
+            return single;
         }
         String text = matcher.group();
         position += text.length();
         boolean isLazy = text.length() > 1 && text.endsWith("?");
         String bound = Strings.isNullOrEmpty(matcher.group(3)) ? matcher.group(1) : matcher.group(3);
         int count = bound == null ? 1 : Integer.parseInt(bound);
-        if (count > MAX_REPETITION_COUNT) {
+        int minCount = bound != null ? Integer.parseInt(matcher.group(1)) : text.startsWith("+") ? 1 : 0;
+        if (count > MAX_REPETITION_COUNT || minCount > count) {
             throw createInvalid("invalid repetition count(s)");
         }
+        boolean isUnbounded = bound == null ? !text.startsWith("?") : text.contains(",}");
+        if (count == 0 && !isUnbounded) {
+            return new Piece(atom, 0, 0, Preference.NONE, Preference.NONE, false, single.expandedLength());
+        }
         boolean isFixed = matcher.group(1) != null && matcher.group(2) == null;
-        Preference preference = isLazy ? Preference.SHORTEST : Preference.LONGEST;
+        Preference preference = isFixed ? single.preference() : isLazy ? Preference.SHORTEST : Preference.LONGEST;
         return new Piece(
                 atom,
-                isLazy ? text.substring(0, text.length() - 1) : text,
-                isFixed ? getPreference(atom) : preference,
-                measureAtom(atom) * Math.max(count, 1));
+                minCount,
+                isUnbounded ? UNBOUNDED : count,
+                preference,
+                preference.combineWith(single.combinedPreference()),
+                single.hasCapture(),
+                single.expandedLength() * Math.max(count, 1));
     }
 
     private @Nullable Matcher matchQuantifier() {
@@ -209,11 +317,12 @@ final class RegexSyntax {
     }
 
     private Text createText(String translation) {
-        translatedLength += translation.length();
+        printedLength += translation.length();
+        translatedLength += leaves.containsKey(translation) ? 0 : translation.length();
         if (translatedLength > MAX_TRANSLATED_LENGTH) {
             throw createInvalid("regular expression is too complex");
         }
-        return new Text(translation);
+        return leaves.computeIfAbsent(translation, Text::new);
     }
 
     private Group parseParentheses(int depth) {
@@ -226,7 +335,7 @@ final class RegexSyntax {
         }
         String opening = pattern.startsWith("(?:", position) ? "(?:" : "(";
         position += opening.length();
-        Group group = parseGroup(opening, depth);
+        Group group = parseGroup(opening.equals("(") ? ++groupCount : 0, depth);
         if (!consumeIf(")")) {
             throw createInvalid("parentheses () not balanced");
         }

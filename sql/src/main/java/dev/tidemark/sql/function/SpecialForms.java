@@ -94,7 +94,11 @@ final class SpecialForms {
         Expression result = keepsType ? value : test.left();
         // Passing the operands once keeps the size of nested calls linear.
         if (result == test.left()) {
-            return new Expression.Call(SystemFunctions.NULL_IF, List.of(test.left(), test.right()), result.type());
+            boolean isVarchar = result.type().withoutModifiers().equals(SqlType.of(TypeKind.VARCHAR));
+            return new Expression.Call(
+                    SystemFunctions.NULL_IF,
+                    List.of(test.left(), test.right()),
+                    isVarchar ? SqlType.TEXT : result.type());
         }
         return new Expression.Case(List.of(test), List.of(new Expression.Constant(null, result.type())), result);
     }

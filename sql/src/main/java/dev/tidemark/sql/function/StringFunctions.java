@@ -3,7 +3,6 @@ package dev.tidemark.sql.function;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
 import dev.tidemark.core.PaddedText;
@@ -12,6 +11,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueMeter;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ final class StringFunctions {
         registry.define("ascii(text):int4", (String text) -> text.isEmpty() ? 0L : text.codePointAt(0));
         registry.define("chr(int4):text", StringFunctions::convertCodePoint);
         registry.define("strpos position(text,text):int4", (String text, String part) -> {
-            int index = text.indexOf(part);
+            int index = new TextSearch(part).findIndex(text, 0);
             return index < 0 ? 0L : text.codePointCount(0, index) + 1L;
         });
         registry.define("starts_with ^@(text,text):bool", (String text, String prefix) -> text.startsWith(prefix));
@@ -149,9 +149,9 @@ final class StringFunctions {
     }
 
     private static String replaceText(String text, String from, String to) {
-        long matchCount = Iterables.size(Splitter.on(from).split(text)) - 1L;
+        long matchCount = Iterables.size(new TextSearch(from).splitText(text)) - 1L;
         Texts.checkLength(text.length() + matchCount * (to.length() - from.length()));
-        return Joiner.on(to).join(Splitter.on(from).split(text));
+        return Joiner.on(to).join(new TextSearch(from).splitText(text));
     }
 
     private static String capitalizeWords(String text) {
@@ -196,8 +196,7 @@ final class StringFunctions {
         if (position == 0) {
             throw ValueErrors.createInvalidArgument("field position must not be zero");
         }
-        Iterable<String> parts =
-                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).split(text);
+        Iterable<String> parts = delimiter.isEmpty() ? List.of(text) : new TextSearch(delimiter).splitText(text);
         long index = position > 0 ? position - 1 : Iterables.size(parts) + position;
         return index < 0 ? "" : Iterables.get(parts, (int) index, "");
     }
@@ -207,11 +206,14 @@ final class StringFunctions {
         String characters = arguments.getOrDefault(1, " ");
         int start = 0;
         int end = text.length();
+        WorkMeter meter = new WorkMeter();
         while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
+            meter.addSteps(characters.length() / TextSearch.CHARACTERS_PER_STEP);
         }
         while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
+            meter.addSteps(characters.length() / TextSearch.CHARACTERS_PER_STEP);
         }
         return text.substring(start, end);
     }

@@ -13,6 +13,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.syntax.FromNode;
+import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * make a plan exponentially larger than its text, so everything that copies is charged here. One thread uses it.
  */
 public final class PlanningContext {
+    private final WorkMeter meter = new WorkMeter();
     private int nextColumnId;
     private long stepCount;
     private int nestingDepth;
@@ -165,6 +167,7 @@ public final class PlanningContext {
     }
 
     public void chargeSteps(long count) {
+        meter.addSteps(count);
         stepCount += count;
         if (stepCount > Limits.MAX_PLANNING_STEPS) {
             throw createError("takes more than " + Limits.MAX_PLANNING_STEPS + " steps to plan");

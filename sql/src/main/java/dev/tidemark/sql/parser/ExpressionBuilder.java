@@ -1,5 +1,6 @@
 package dev.tidemark.sql.parser;
 
+import com.google.common.base.CharMatcher;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -45,6 +46,7 @@ import dev.tidemark.sql.parser.SqlParser.TypedLiteralContext;
 import dev.tidemark.sql.parser.SqlParser.WhereContext;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.value.TypeNames;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -335,13 +337,18 @@ final class ExpressionBuilder {
     }
 
     private ExpressionNode buildPrefix(PrefixContext context) {
-        if (context.MINUS() != null
-                && context.operand() instanceof LiteralContext literal
-                && (literal.INTEGER() != null || literal.DECIMAL() != null)) {
-            return Tokens.parseNumber("-" + literal.token.getText(), literal.INTEGER() != null);
+        ExpressionNode operand = buildOperand(context.operand());
+        if (context.MINUS() != null && operand instanceof ExpressionNode.Literal literal) {
+            // The sign is part of the literal, and so decides its type, even across parentheses.
+            if (literal.value() instanceof Long value) {
+                return Tokens.parseNumber(BigDecimal.valueOf(value).negate().toString(), true);
+            }
+            if (literal.value() instanceof BigDecimal value) {
+                return Tokens.parseNumber(
+                        value.negate().toString(), CharMatcher.anyOf(".eE").matchesNoneOf(context.getText()));
+            }
         }
-        return new ExpressionNode.Prefix(
-                context.operator.getText(), buildOperand(context.operand()), Tokens.getPosition(context.operator));
+        return new ExpressionNode.Prefix(context.operator.getText(), operand, Tokens.getPosition(context.operator));
     }
 
     private ExpressionNode buildLiteral(Token token) {

@@ -138,7 +138,7 @@ public final class LiteralNormalizer {
                 case SqlLexer.INTEGER, SqlLexer.DECIMAL, SqlLexer.STRING -> {
                     if (keyListDepth != NO_DEPTH) {
                         keyLiterals.add(tokens.get(index).getText());
-                    } else if (!inTypeModifiers && isOperand(tokens, index)) {
+                    } else if (!inTypeModifiers && isOperand(tokens, index) && !isNegatedLongInteger(tokens, index)) {
                         replaceable.set(index);
                     }
                 }
@@ -171,7 +171,6 @@ public final class LiteralNormalizer {
 
     /** Returns whether the grammar takes a parameter in place of the literal at {@code index}, with the same meaning. */
     private static boolean isOperand(List<Token> tokens, int index) {
-        Token literal = tokens.get(index);
         return switch (StatementSplitter.getType(tokens, index - 1)) {
             case SqlLexer.EQUAL,
                     SqlLexer.NOT_EQUAL,
@@ -180,6 +179,7 @@ public final class LiteralNormalizer {
                     SqlLexer.GREATER,
                     SqlLexer.GREATER_OR_EQUAL,
                     SqlLexer.PLUS,
+                    SqlLexer.MINUS,
                     SqlLexer.STAR,
                     SqlLexer.SLASH,
                     SqlLexer.PERCENT,
@@ -198,13 +198,23 @@ public final class LiteralNormalizer {
                     SqlLexer.COMMA -> true;
             case SqlLexer.OPEN_BRACKET -> StatementSplitter.getType(tokens, index - 2) == SqlLexer.ARRAY;
             case SqlLexer.OPEN -> StatementSplitter.getType(tokens, index - 2) != SqlLexer.EXTRACT;
-            // The sign is part of the literal in -2147483648, which is an integer although 2147483648 is a bigint.
-            case SqlLexer.MINUS ->
-                literal.getType() != SqlLexer.INTEGER
-                        || literal.getText().length()
-                                < String.valueOf(Integer.MAX_VALUE).length();
             default -> isTypedLiteral(tokens, index);
         };
+    }
+
+    /** The sign is part of the literal in {@code -(2147483648)}, which is an integer although 2147483648 is a bigint. */
+    private static boolean isNegatedLongInteger(List<Token> tokens, int index) {
+        Token literal = tokens.get(index);
+        if (literal.getType() != SqlLexer.INTEGER
+                || literal.getText().length()
+                        < String.valueOf(Integer.MAX_VALUE).length()) {
+            return false;
+        }
+        int signIndex = index - 1;
+        while (StatementSplitter.getType(tokens, signIndex) == SqlLexer.OPEN) {
+            signIndex--;
+        }
+        return StatementSplitter.getType(tokens, signIndex) == SqlLexer.MINUS;
     }
 
     /** Returns whether the tokens up to {@code index} are a type name of one word and a string, as in {@code date '2024-03-05'}. */

@@ -45,7 +45,8 @@ class ExpressionsTest {
                 new Expression.Constant("1970-01-01 09:00", SqlType.UNKNOWN),
                 SqlType.TIMESTAMPTZ,
                 CastContext.IMPLICIT);
-        assertThat(Expressions.collectSettings(literal)).containsExactly("timezone");
+        assertThat(Expressions.collectSettings(literal))
+                .containsExactlyInAnyOrder(Intrinsics.LITERAL_ZONE_SETTING, "timezone");
         assertThat(ConstantFolder.bindContext(literal, CONTEXT))
                 .isEqualTo(new Expression.Constant(0L, SqlType.TIMESTAMPTZ));
     }

@@ -16,6 +16,7 @@ import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.logical.PlanningContext;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +44,10 @@ class CostlyFunctionTest {
                 Named.of("jsonb containment", compileOperator("@>", JSONB, document, document)),
                 Named.of("LIKE", compileOperator("~~", SqlType.TEXT, "a".repeat(5000), "%" + "a".repeat(2000) + "b")),
                 Named.of("pattern", compileOperator("~", SqlType.TEXT, "", "\\w".repeat(12))),
+                Named.of("match", compileOperator("~", SqlType.TEXT, "a".repeat(100_000), "a+b")),
+                Named.of(
+                        "planning",
+                        () -> new PlanningContext().createColumns(Collections.nCopies(200_000, SqlType.INT4))),
                 Named.of("exponent", () -> cast.evaluate(Row.of("[1e130000]"), StatementContext.EMPTY)));
     }
 

@@ -21,9 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs of failing and costly evaluations. Each test has its own node, because it may leave that busy. */
 class KnownExpressionIssuesTest {
-    /** Matching this pattern overflows the stack. */
-    private static final String DEEP_PATTERN = "(b?){250}".repeat(12);
-
     private TestCluster cluster;
     private Connection client;
 
@@ -62,52 +59,6 @@ class KnownExpressionIssuesTest {
                                                 "SELECT sum(mark::int) FROM crates JOIN docks ON docks.id = dock_id GROUP BY name"))
                                 .isEqualTo(200))
                         .doesNotThrowAnyException());
-    }
-
-    @Test
-    void stackOverflowInASmallWriteKeepsTheSession() throws Exception {
-        executeAll(client, "CREATE TABLE filters (sample text, pattern text, CHECK (sample ~ pattern))");
-        SQLException failure = catchThrowableOfType(
-                SQLException.class,
-                () -> executeAll(client, "INSERT INTO filters VALUES ('b', '" + DEEP_PATTERN + "')"));
-
-        allowFailure(
-                "K91",
-                () -> assertThat(failure == null ? null : failure.getSQLState()).isIn(null, "54001"));
-    }
-
-    @Test
-    void joinViewIsReadableOnceARowThatOverflowsTheStackIsCorrected() throws Exception {
-        executeAll(
-                client,
-                "CREATE MATERIALIZED VIEW misses AS SELECT dock_id, count(*) FROM crates JOIN docks ON docks.id = dock_id WHERE name !~ mark GROUP BY 1");
-
-        allowFailure("K92", () -> {
-            for (int round = 0; round < 3; round++) {
-                // The view's hidden table is built meanwhile.
-                Thread.sleep(Duration.ofSeconds(3));
-                executeAll(
-                        client,
-                        "UPDATE crates SET mark = '" + DEEP_PATTERN + "' WHERE id = 3",
-                        "UPDATE crates SET mark = '2' WHERE id = 3");
-                assertThatCode(() -> assertThat(readLong(client, "SELECT count FROM misses"))
-                                .isEqualTo(100))
-                        .doesNotThrowAnyException();
-            }
-        });
-    }
-
-    @Test
-    void globalReplacementObeysTheTimeout() throws Exception {
-        executeAll(client, "SET statement_timeout = '1s'");
-        client.setNetworkTimeout(Runnable::run, 6_000);
-        SQLException failure = catchThrowableOfType(
-                SQLException.class,
-                () -> readLong(client, "SELECT length(regexp_replace(repeat('b', 50000), 'b.*c|b', '', 'g'))"));
-
-        allowFailure(
-                "K93",
-                () -> assertThat(failure == null ? null : failure.getSQLState()).isIn(null, "57014"));
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.tidemark.systemtests.load;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.base.Stopwatch;
 import java.sql.SQLException;
@@ -30,19 +29,6 @@ class KnownProgressIssuesTest extends SingleNodeFixture {
                 Duration.ofMillis(20),
                 _ -> "CREATE TABLE unrelated (id int); DROP TABLE unrelated");
         allowFailure("K60", addTimeout(() -> assertCompletesUnderLoad(createIndex, baseline)));
-    }
-
-    @Test
-    void regularExpressionMatchObeysStatementTimeout() throws Exception {
-        String sql = "SELECT repeat('a', 10000000 * n) ~ '(?:a{1,200}){4}[bc]' FROM generate_series(1, 1) n";
-        executeAll(connection, "SET statement_timeout = '1s'");
-        allowFailure("K74", () -> {
-            String outcome = assertTimeoutPreemptively(
-                    Duration.ofSeconds(6),
-                    () -> executeForOutcome(connection, sql),
-                    "no response with statement_timeout = 1s");
-            assertThat(outcome).matches("(?s)" + SUCCESS + "|57014.*");
-        });
     }
 
     private Duration measureDuration(String sql) throws SQLException {

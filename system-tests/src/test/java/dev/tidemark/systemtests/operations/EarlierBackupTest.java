@@ -37,6 +37,9 @@ class EarlierBackupTest {
                 executeAll(connection, PAYMENT, formatRequest("timed:" + System.currentTimeMillis() + ":a", PAYMENT));
                 assertThat(readLong(connection, "SELECT count(*) FROM payments"))
                         .isEqualTo(3);
+                // Its CHECK reads a group that a repetition can skip.
+                assertThat(readLong(connection, "INSERT INTO labels VALUES ('ba') RETURNING length(code)"))
+                        .isEqualTo(2);
             }
         }
     }

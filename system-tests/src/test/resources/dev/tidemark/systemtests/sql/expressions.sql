@@ -150,3 +150,21 @@ SELECT extract(epoch FROM timestamptz '1990-07-01 MSK'), extract(epoch FROM time
 SELECT set_config('TimeZone', 'Asia/Dubai', true); SELECT to_char(timestamptz '2024-06-01', 'TZ')
 SELECT unnest(ARRAY[k]), (ARRAY[k])[1], lag(k) OVER (ORDER BY k), CASE WHEN k > 'a' THEN k END, array_append(ARRAY[k], 'toolong') IS NULL FROM (VALUES ('a'::char(3)), ('b'::char(3))) v (k)
 SELECT 'ab' ~ '(?:(a)|b)+', regexp_match('ab', '(a|b)+'), regexp_match('b', '((a)?b)?'), regexp_match('abab', '((a)b)*'), regexp_replace('abb', '((a)?b)+', 'x')
+SELECT regexp_match('abc', '(a|ab)(c|bc)?')
+SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
+SELECT regexp_match('abc', '(a|ab)(b?c)')
+SELECT regexp_match('ab', '(?:(a)|b)+')
+SELECT regexp_replace('abb', '((a)?b){2}', '[\2]')
+SELECT regexp_match('xabab', 'x*?(ab|a)'), regexp_replace('abcd', 'a.*?(bcd|b)', 'X'), regexp_match('aaaab', 'b*(a+?a*)(a*)')
+SELECT true::name, false::name, true::text
+SELECT pg_typeof(-(2147483648)), pg_typeof(- -2147483648), pg_typeof(-((9223372036854775808))), pg_typeof(-(1e3)), -(1.50), -(-0.0000001)
+SELECT -(2147483648) - 1
+SELECT -(-2147483648), -(9223372036854775808) / 3
+SELECT pg_typeof(nullif('a'::varchar, 'b')), pg_typeof(nullif('a'::varchar(3), 'b'::varchar))
+SET TimeZone = 'America/Chicago'
+PREPARE departure(int) AS SELECT extract(epoch FROM timestamptz '2024-01-01 00:00'), extract(hour FROM timestamptz '2024-01-01 00:00'), $1
+SET TimeZone = 'Asia/Tokyo'
+EXECUTE departure(1)
+RESET TimeZone
+CREATE TABLE labels (code text CHECK ((regexp_match(code, '^(?:(a)|b)+$'))[1] = 'a'))
+INSERT INTO labels VALUES ('ba')

@@ -33,9 +33,6 @@ SELECT 'aé' ~ 'a\y'
 SELECT 'a b' ~ '[[:<:]]b'
 SELECT 'a' ~ '[[.a.]]'
 SELECT 'a' ~ '[[=a=]]'
-SELECT regexp_match('abc', '(a|ab)(c|bc)?')
-SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
-SELECT regexp_match('abc', '(a|ab)(b?c)')
 SELECT regexp_replace('aaa', 'a', 'x', 2)
 SELECT regexp_replace('aaa', 'a', 'x', 1, 2)
 SELECT regexp_count('aaa', 'a', 2)
@@ -208,7 +205,5 @@ ALTER TABLE read_whole ADD COLUMN b int
 ALTER TABLE read_whole DROP COLUMN a CASCADE
 ALTER TABLE read_whole RENAME a TO b
 ALTER TABLE read_whole RENAME TO renamed
-SELECT regexp_match('ab', '(?:(a)|b)+')
-SELECT regexp_replace('abb', '((a)?b){2}', '[\2]')
 CREATE VIEW locking AS SELECT * FROM t FOR UPDATE
 SELECT set_config('app.dock', '1', true), (SELECT max(s) || current_setting('app.dock', true) FROM t)
