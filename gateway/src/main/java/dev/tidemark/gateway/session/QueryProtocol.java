@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.gateway.plan.CompiledStatement;
 import com.google.common.primitives.Ints;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -70,7 +71,7 @@ final class QueryProtocol {
         resources.settings().bindStatement(statement.getVisibleText());
         Portal portal = createPortal(statement, Row.EMPTY, Formats.TEXT, 0);
         portal.setDescription(Portal.Description.IF_ROWS);
-        executor.executePortal(portal, 0, position);
+        executePortal(portal, 0, position);
         writer.getOutput().flushIfFull();
     }
 
@@ -139,7 +140,21 @@ final class QueryProtocol {
         if (!portal.awaitsDescription()) {
             refreshUnpinnedColumns(portal);
         }
-        executor.executePortal(portal, execute.maxRowCount(), Position.EXTENDED);
+        executePortal(portal, execute.maxRowCount(), Position.EXTENDED);
+    }
+
+    private void executePortal(Portal portal, int maxRowCount, Position position) {
+        if (isRequestStatement(portal.getPlan())) {
+            resources.settings().markRequestStatement();
+        }
+        executor.executePortal(portal, maxRowCount, position);
+    }
+
+    private static boolean isRequestStatement(CompiledStatement statement) {
+        return switch (statement.parsed().node()) {
+            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.Commit _ -> false;
+            default -> statement.localQuery() == null || statement.settingChanges().isEmpty();
+        };
     }
 
     void handleClose(FrontendMessage.Close close) {

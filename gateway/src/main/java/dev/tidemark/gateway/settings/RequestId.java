@@ -17,8 +17,13 @@ final class RequestId {
     private final boolean local;
     private int committedCount;
     private boolean coversPipeline;
-    private boolean precedesStatement;
     private boolean precedesWrite;
+
+    /** Whether a statement other than an assignment or a COMMIT has followed the id, or a query has preceded it in its block. */
+    private boolean hasRequestStatement;
+
+    /** Whether the id was assigned inside a block whose chain has not ended. */
+    private boolean isAssignedInBlock;
 
     /** Whether the current pipeline has assigned this id outside a block. */
     private boolean isAssignedInPipeline;
@@ -33,7 +38,7 @@ final class RequestId {
     private @Nullable String repeatedText;
 
     /** A {@code local} id ends with its pipeline or block even if that writes nothing, so no pool can pass it on. */
-    RequestId(String text, boolean local, boolean isInBlock) {
+    RequestId(String text, boolean local, TransactionPosition position) {
         if (Utf8.encodedLength(text) > Limits.MAX_REQUEST_ID_BYTES) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -41,8 +46,10 @@ final class RequestId {
         }
         this.text = TransactionId.Request.parse(text).text();
         this.local = local;
-        this.coversPipeline = !isInBlock;
-        this.isAssignedInPipeline = !isInBlock;
+        this.isAssignedInBlock = position.isInBlock();
+        this.coversPipeline = !isAssignedInBlock;
+        this.isAssignedInPipeline = !isAssignedInBlock;
+        this.hasRequestStatement = position.isAccessModeFixed();
     }
 
     String getText() {
@@ -56,9 +63,12 @@ final class RequestId {
         }
     }
 
+    void markRequestStatement() {
+        hasRequestStatement = true;
+    }
+
     /** Returns whether the id still applies. */
     boolean beginStatement(boolean isWrite) {
-        precedesStatement = true;
         precedesWrite |= isWrite;
         hasEndedBlock &= !isWrite;
         return !isWrite || repeatedText == null;
@@ -74,13 +84,16 @@ final class RequestId {
 
     /** Returns whether the id is local and the pipeline has had nothing for it to name. */
     boolean isLocalAndUnused() {
-        return local && !precedesStatement;
+        return local && !hasRequestStatement;
     }
 
     /** Returns whether the id outlasts the COMMIT of a block that no other is chained to. */
     boolean commitBlock() {
+        // A block that only assigns settings is how a driver without autocommit sends SET.
+        boolean endsRequest = isAssignedInBlock && hasRequestStatement;
+        isAssignedInBlock = false;
         hasEndedBlock = true;
-        return coversPipeline || isPending();
+        return coversPipeline || (isPending() && !endsRequest);
     }
 
     /**

@@ -105,7 +105,7 @@ public final class SessionSettings {
 
     private void setRequestId(String text, boolean local, TransactionPosition position) {
         if (!position.hasUncommittedWrite()) {
-            requestId = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
+            requestId = text.isEmpty() ? null : new RequestId(text, local, position);
         } else if (!text.equals(getRequestIdText())) {
             throw SqlError.of(
                             SqlState.ACTIVE_SQL_TRANSACTION,
@@ -213,6 +213,13 @@ public final class SessionSettings {
     public void bindStatement(String text) {
         if (requestId != null) {
             requestId.bindStatement(text);
+        }
+    }
+
+    /** Records that a statement other than an assignment or a COMMIT is about to run. */
+    public void markRequestStatement() {
+        if (requestId != null) {
+            requestId.markRequestStatement();
         }
     }
 
