@@ -98,7 +98,10 @@ public final class ClusterRelations {
 
     private List<Row> readContendedKeys(SystemRelations.Request request) {
         List<Row> rows = new ArrayList<>();
-        for (SequencerProtocol.ContendedKey key : coordinator.listContendedKeys(request.getCancellation())) {
+        List<SequencerProtocol.ContendedKey> keys = coordinator.listContendedKeys(request.getCancellation());
+        // The keys may have been written after a DROP USER that this gateway has not seen.
+        request.readRole();
+        for (SequencerProtocol.ContendedKey key : keys) {
             TableDefinition table = coordinator.getCatalog().tables().get(key.tableId());
             if (table != null) {
                 rows.add(Row.of(

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
@@ -7,7 +8,9 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -98,6 +101,14 @@ final class AccessControl {
                     return batch;
                 },
                 subscription::close);
+    }
+
+    /** Ends the session instead if the rows come from a catalog without its user. A reader may refresh the gateway's catalog. */
+    List<Row> readSystemRelation(String name, Row arguments, SessionSettings settings) {
+        List<Row> rows = services.systemRelations()
+                .readRelation(name, new SystemRelations.Request(arguments, activity, this::refreshRole, settings));
+        getRole();
+        return rows;
     }
 
     private SqlException createDenial(String commandName, Role requiredRole) {

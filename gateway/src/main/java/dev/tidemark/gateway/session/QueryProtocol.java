@@ -1,12 +1,12 @@
 package dev.tidemark.gateway.session;
 
-import dev.tidemark.gateway.plan.CompiledStatement;
 import com.google.common.primitives.Ints;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.session.StatementExecutor.Position;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
@@ -33,6 +33,7 @@ final class QueryProtocol {
     private final SessionResources resources;
     private final MessageReader reader;
     private final MessageWriter writer;
+    private final AccessControl access;
     private final StatementStore store;
     private final StatementPreparer preparer;
     private final StatementExecutor executor;
@@ -48,6 +49,7 @@ final class QueryProtocol {
         this.resources = resources;
         this.reader = reader;
         this.writer = resources.writer();
+        this.access = access;
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
@@ -124,6 +126,8 @@ final class QueryProtocol {
             preparer.refreshCatalog();
         }
         preparer.revalidatePlan(statement);
+        // The plan may come from a catalog without the session's user.
+        access.getRole();
         return statement.pinColumns();
     }
 
@@ -153,7 +157,8 @@ final class QueryProtocol {
     private static boolean isRequestStatement(CompiledStatement statement) {
         return switch (statement.parsed().node()) {
             case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.Commit _ -> false;
-            default -> statement.localQuery() == null || statement.settingChanges().isEmpty();
+            default ->
+                statement.localQuery() == null || statement.settingChanges().isEmpty();
         };
     }
 

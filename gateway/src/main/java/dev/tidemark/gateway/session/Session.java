@@ -9,7 +9,6 @@ import dev.tidemark.gateway.coordinator.CommittedResults;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
-import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.SettingValues;
@@ -73,9 +72,7 @@ final class Session implements AutoCloseable {
                 activity,
                 writer,
                 services.metrics(),
-                (name, arguments) -> services.systemRelations()
-                        .readRelation(
-                                name, new SystemRelations.Request(arguments, activity, access::refreshRole, settings)));
+                (name, arguments) -> access.readSystemRelation(name, arguments, settings));
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);

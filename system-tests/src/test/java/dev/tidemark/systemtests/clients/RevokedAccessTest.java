@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An administrator revokes access through one gateway while the user has work in progress on another. */
@@ -103,6 +104,25 @@ class RevokedAccessTest extends ThreeNodeFixture {
             assertThat(operator.runQuery(purge)).endsWith("E(22023) Z(I)");
             executeAll(administrator, DEMOTE);
             assertThat(operator.runQuery(purge)).endsWith("E(42501) Z(I)");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT * FROM tidemark.users, false",
+        "SELECT relname FROM pg_class, false",
+        "SELECT * FROM later_table, true"
+    })
+    void returnsNoDefinitionFromAfterTheDrop(String query, boolean isDescribeOnly) throws SQLException {
+        for (int round = 0; round < 5; round++) {
+            executeAll(administrator, REPLACE + "; CREATE USER later_user; CREATE TABLE later_table (note text)");
+            String transcript = isDescribeOnly
+                    ? operator.addParse("", query).addMessage('D', 'S', "").sync()
+                    : operator.runQuery(query);
+            executeAll(administrator, "DROP USER later_user", "DROP TABLE later_table");
+            assertThat(transcript).matches("([1T] )?(E\\(28000\\) )?EOF");
+            operator.close();
+            operator = WireClient.connect(cluster.getSqlPort(2), "user", "operator");
         }
     }
 
