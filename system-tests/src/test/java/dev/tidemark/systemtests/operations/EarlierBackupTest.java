@@ -19,7 +19,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Restores what earlier releases have removed or forgotten. {@code src/test/backups/known-issues-*.sql} lists what the backups hold. */
+/** Restores what earlier releases have removed or forgotten. {@code src/test/backups/*.sql} lists what the backups hold. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierBackupTest {
     private static final String PAYMENT = "INSERT INTO payments VALUES (25)";
@@ -27,7 +27,7 @@ class EarlierBackupTest {
     @Test
     void removedInitialPasswordAndRetryOfARestoredWriteAreRefused() throws Exception {
         try (TestCluster target = startSecureNode()) {
-            restoreBackup("0.2.0", target);
+            restoreBackup("known-issues-0.2.0", target);
             assertInitialPasswordIsRefused(target);
             try (Connection connection = connectAsUser(target, "operator", "operator-secret")) {
                 assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
@@ -48,7 +48,7 @@ class EarlierBackupTest {
     void newPermanentIdsCommitOnceTheRetentionHasPassed() throws Exception {
         try (TestCluster target = TestCluster.start(1, "outcome-retention-seconds=2");
                 Connection connection = target.connect()) {
-            restoreBackup("0.2.0", target);
+            restoreBackup("known-issues-0.2.0", target);
             await().atMost(Duration.ofMinutes(2))
                     .ignoreExceptionsMatching(
                             failure -> failure instanceof SQLException error && "TM003".equals(error.getSQLState()))
@@ -61,7 +61,7 @@ class EarlierBackupTest {
     void idThatAnEarlierReleaseHasPurgedIsUnknownAndThenRefused() throws Exception {
         try (TestCluster target = TestCluster.start(1);
                 Connection connection = target.connect()) {
-            restoreBackup("0.3.0", target);
+            restoreBackup("known-issues-0.3.0", target);
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(lookUpStatus(connection, "payment")).isEqualTo("unknown");
                 assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
@@ -74,11 +74,24 @@ class EarlierBackupTest {
         }
     }
 
-    private static void restoreBackup(String release, TestCluster target) throws Exception {
+    @Test
+    void unescapedIdsKeepTheirOutcomes() throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("request-ids-0.3.0", target);
+            String request = formatRequest("order/2", PAYMENT + "; UPDATE payments SET amount = amount + 1");
+            executeAll(connection, request);
+            assertThat(readLong(connection, "SELECT transaction_count FROM tidemark.outcome('order/2')"))
+                    .isEqualTo(2);
+            assertRefusal(connection, formatRequest("order/3", PAYMENT), "55000");
+            assertThat(readLong(connection, "SELECT sum(amount) FROM payments")).isEqualTo(26);
+        }
+    }
+
+    private static void restoreBackup(String name, TestCluster target) throws Exception {
         target.runBackupCommand(
                         "restore",
-                        Path.of("src/test/backups/known-issues-" + release + ".backup")
-                                .toAbsolutePath())
+                        Path.of("src/test/backups/" + name + ".backup").toAbsolutePath())
                 .getSuccessfulOutput();
     }
 }
