@@ -139,7 +139,7 @@ public final class MemoryContext implements AutoCloseable {
     }
 
     /**
-     * Runs {@code wait}, during which the client does not read, and counts the work as idle meanwhile. Only its own thread may
+     * Runs {@code wait}, during which the client does not read or send, and counts the work as idle meanwhile. Only its own thread may
      * call it.
      *
      * @param wait receives a test of whether idle work keeps other work waiting, and this work should therefore end
@@ -150,7 +150,7 @@ public final class MemoryContext implements AutoCloseable {
         try {
             wait.accept(() -> owner.recordStall(getPoolRoot().getUsedBytes()));
         } finally {
-            owner.setRetainedBytes(retainedBytes);
+            owner.endStall(retainedBytes);
         }
     }
 

@@ -41,6 +41,12 @@ public final class MemoryPool {
     /** The holder of priority blocks all other waiters, so it gives up sooner than they do. */
     private static final long MAX_PRIORITY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Only work that began to wait within this time after a waiter may pass it, so that it is passed a bounded number of times. */
+    private static final long MAX_PASSING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A shorter wait ends no stalled work. */
+    private static final long MIN_BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long FIRST_WAITER_POLL_MILLIS = 10;
     private static final long WAITER_POLL_MILLIS = 250;
 
@@ -54,6 +60,9 @@ public final class MemoryPool {
 
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong idleBytes = new AtomicLong();
+
+    /** The part of {@link #idleBytes} whose work ends if it blocks a waiter. */
+    private final AtomicLong stalledBytes = new AtomicLong();
 
     /** The sum of {@link Waiter#evictableBytes}. */
     private final AtomicLong waitingBytes = new AtomicLong();
@@ -72,6 +81,9 @@ public final class MemoryPool {
             Comparator.<Waiter>comparingLong(waiter -> waiter.age).thenComparingLong(waiter -> waiter.id));
 
     private volatile long lastGrantNanos = System.nanoTime();
+
+    /** A waiter that fits only if stalled work ends. */
+    private final AtomicReference<@Nullable Waiter> blockedWaiter = new AtomicReference<>();
 
     private record Priority(Client holder, long renewalNanos) {}
 
@@ -159,13 +171,27 @@ public final class MemoryPool {
         long largeWaiterBytes = waitingBytes.get();
         Waiter fallback = null;
         for (Waiter waiter : waiters) {
-            long roomBytes = attainableBytes + waiter.client.retainedBytes - waiter.heldBytes - waiter.pendingBytes;
+            if (fallback != null && waiter.client.firstWaitNanos - fallback.passingDeadlineNanos > 0) {
+                break;
+            }
+            long roomBytes = waiter.getRoomBytes(attainableBytes);
             if (roomBytes >= largeWaiterBytes - waiter.evictableBytes) {
                 return waiter;
             }
             fallback = fallback == null && roomBytes >= 0 ? waiter : fallback;
         }
         return fallback;
+    }
+
+    /** Returns whether stalled work holds memory without which a waiter cannot run, or more than its share while others wait. */
+    private boolean isBlockedByStalledWork() {
+        if (blockedWaiter.get() instanceof Waiter blocked && blocked.getRoomBytes(getAttainableBytes()) < 0) {
+            return true;
+        }
+        Iterator<Waiter> oldest = waiters.iterator();
+        return idleBytes.get() > getMaxIdleBytes()
+                && oldest.hasNext()
+                && System.nanoTime() - oldest.next().client.firstWaitNanos >= MIN_BLOCKED_NANOS;
     }
 
     private void wakeFirstWaiter() {
@@ -211,6 +237,7 @@ public final class MemoryPool {
         private final long id;
         private final long heldBytes;
         private final long pendingBytes;
+        private final long passingDeadlineNanos;
 
         /** What {@link #getAttainableBytes} counts on although this waiter holds it. */
         private final long evictableBytes;
@@ -224,7 +251,13 @@ public final class MemoryPool {
             this.id = id;
             this.heldBytes = heldBytes;
             this.pendingBytes = pendingBytes;
+            passingDeadlineNanos = System.nanoTime() + Math.min(MAX_PASSING_NANOS, client.maxWaitNanos);
             evictableBytes = heldBytes > SMALL_BYTES ? Math.max(0, heldBytes - client.retainedBytes) : 0;
+        }
+
+        /** Returns what this waiter would leave of {@code attainableBytes}. It is negative if the waiter does not fit beside idle work. */
+        long getRoomBytes(long attainableBytes) {
+            return attainableBytes + client.retainedBytes - heldBytes - pendingBytes;
         }
 
         void evict() {
@@ -244,6 +277,11 @@ public final class MemoryPool {
 
         /** The position of the first wait among those of all clients, or 0. */
         private volatile long age;
+
+        private volatile long firstWaitNanos;
+
+        /** The part of {@link #stalledBytes} that is this client's. Only the thread of its work uses it. */
+        private long ownStalledBytes;
 
         /** The part of {@link #idleBytes} that is this client's. Only the thread of its work changes it. */
         private volatile long retainedBytes;
@@ -294,10 +332,26 @@ public final class MemoryPool {
             setRetainedBytes(ownBytes);
         }
 
+        /** Returns whether the work must end. Its bytes then stop counting as idle, so that no more work ends than is necessary. */
         boolean recordStall(long heldBytes) {
             releasePriority();
             setRetainedBytes(roundToGranule(heldBytes));
-            return heldBytes > SMALL_BYTES && waiterCount.get() > 0 && idleBytes.get() > getMaxIdleBytes();
+            setStalledBytes(heldBytes > SMALL_BYTES ? retainedBytes : 0);
+            boolean mustEnd = ownStalledBytes > 0 && isBlockedByStalledWork();
+            if (mustEnd) {
+                endStall(0);
+            }
+            return mustEnd;
+        }
+
+        void endStall(long newRetainedBytes) {
+            setRetainedBytes(newRetainedBytes);
+            setStalledBytes(0);
+        }
+
+        private void setStalledBytes(long byteCount) {
+            stalledBytes.addAndGet(byteCount - ownStalledBytes);
+            ownStalledBytes = byteCount;
         }
 
         /** Makes the next work a newcomer, and reduces the claim to idle memory to {@code heldBytes}. */
@@ -316,7 +370,7 @@ public final class MemoryPool {
             return retainedBytes;
         }
 
-        void setRetainedBytes(long byteCount) {
+        private void setRetainedBytes(long byteCount) {
             if (byteCount != retainedBytes) {
                 idleBytes.addAndGet(byteCount - retainedBytes);
                 retainedBytes = byteCount;
@@ -374,7 +428,10 @@ public final class MemoryPool {
         private void waitInQueue(MemoryContext context, long heldBytes, long pendingBytes) {
             boolean isNewcomer = age == 0 && grantedBytes == 0;
             long id = sequence.incrementAndGet();
-            age = age == 0 ? id : age;
+            if (age == 0) {
+                firstWaitNanos = System.nanoTime();
+                age = id;
+            }
             Waiter waiter = new Waiter(this, id, heldBytes, pendingBytes);
             // Waiters keep what they have allocated, so the queue is bounded in bytes too.
             boolean isQueueFull =
@@ -386,6 +443,7 @@ public final class MemoryPool {
                 lastGrantNanos = System.nanoTime();
             } finally {
                 waiters.remove(waiter);
+                blockedWaiter.compareAndSet(waiter, null);
                 waiterCount.decrementAndGet();
                 waitingBytes.addAndGet(-waiter.evictableBytes);
                 wakeFirstWaiter();
@@ -393,7 +451,7 @@ public final class MemoryPool {
         }
 
         private void awaitGrant(Waiter waiter, MemoryContext context, boolean isQueueFull) {
-            long startNanos = System.nanoTime();
+            long progressNanos = System.nanoTime();
             while (true) {
                 CompletableFuture<Boolean> signal = new CompletableFuture<>();
                 waiter.signal = signal;
@@ -412,8 +470,16 @@ public final class MemoryPool {
                 if (hasPriority && tryGrant(context, waiter.pendingBytes, getGrowthLimitBytes())) {
                     return;
                 }
-                long nowNanos = System.nanoTime();
-                long stalledNanos = Math.min(nowNanos - startNanos, nowNanos - lastGrantNanos);
+                long roomBytes = waiter.getRoomBytes(getAttainableBytes());
+                if (roomBytes >= 0 || waiter.heldBytes + waiter.pendingBytes <= SMALL_BYTES) {
+                    // Grants to others are no progress for a waiter that does not fit beside idle work.
+                    progressNanos += Math.max(0, lastGrantNanos - progressNanos);
+                } else if (roomBytes + stalledBytes.get() >= 0) {
+                    blockedWaiter.set(waiter);
+                } else {
+                    blockedWaiter.compareAndSet(waiter, null);
+                }
+                long stalledNanos = System.nanoTime() - progressNanos;
                 if (waiter.evicted) {
                     throw createRefusal("An older statement needs the memory of this one.");
                 }

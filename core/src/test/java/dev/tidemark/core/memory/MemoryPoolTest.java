@@ -1,5 +1,6 @@
 package dev.tidemark.core.memory;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ class MemoryPoolTest {
     private static final long CAPACITY_BYTES = 64 * MEBIBYTE;
     private static final long LARGE_LIMIT_BYTES = 56 * MEBIBYTE;
     private static final long LONG_WAIT_MILLIS = 120_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final MemoryPool pool = new MemoryPool(CAPACITY_BYTES);
 
@@ -82,6 +84,54 @@ class MemoryPoolTest {
         assertThat(huge).isNotDone();
         idle.close();
         huge.join();
+    }
+
+    private CompletableFuture<?> startWaiter(MemoryContext context, long byteCount) {
+        int waiterCount = pool.getWaiterCount();
+        CompletableFuture<?> grant =
+                CompletableFuture.runAsync(() -> context.acquireBytes(byteCount), Thread::startVirtualThread);
+        while (pool.getWaiterCount() == waiterCount && !grant.isDone()) {
+            Thread.yield();
+        }
+        return grant;
+    }
+
+    /** Runs {@code step} until {@code grant} is done, or for {@link #TIMEOUT} at most. */
+    private static void repeatUntilDone(CompletableFuture<?> grant, Runnable step) {
+        long startNanos = System.nanoTime();
+        while (!grant.isDone() && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+            step.run();
+        }
+    }
+
+    @Test
+    void waiterThatCannotFitTimesOutWhileOthersPassIt() {
+        MemoryContext idle = openContext(0);
+        idle.addBytes(40 * MEBIBYTE);
+        idle.checkRetention();
+        CompletableFuture<?> grant = startWaiter(openContext(600), 30 * MEBIBYTE);
+        repeatUntilDone(grant, () -> {
+            try (MemoryContext younger = openContext(LONG_WAIT_MILLIS)) {
+                younger.acquireBytes(MEBIBYTE);
+            }
+        });
+        assertThat(grant).isCompletedExceptionally();
+    }
+
+    @Test
+    void stalledWorkWithinItsShareEndsForAWaiterThatCannotFit() {
+        MemoryContext stalled = openContext(0);
+        stalled.addBytes(10 * MEBIBYTE);
+        stalled.runStalled(blocksWaiter -> {
+            assertThat(blocksWaiter.getAsBoolean()).isFalse();
+            CompletableFuture<?> grant = startWaiter(openContext(LONG_WAIT_MILLIS), 50 * MEBIBYTE);
+            repeatUntilDone(grant, () -> {
+                if (blocksWaiter.getAsBoolean()) {
+                    stalled.close();
+                }
+            });
+            assertThat(grant).isCompleted();
+        });
     }
 
     @Test

@@ -22,7 +22,7 @@ public final class WorkAccount implements AutoCloseable {
     private final Supplier<Cancellation> cancellation;
     private final MemoryContext memory;
 
-    /** The pools of the permits that are held while the client reads, once for each permit. */
+    /** The pools of the permits that may be held while the client reads or sends, once for each permit. */
     private final List<CapacityPool> streamingPools = new ArrayList<>(0);
 
     /** The pool for small statements whose permit the running call holds. A helper thread that waits for memory clears it too. */
@@ -45,6 +45,9 @@ public final class WorkAccount implements AutoCloseable {
         pool.acquire(1, cancellation.get());
         if (pool.isForSmallStatements()) {
             smallStatementPool.set(pool);
+        } else {
+            // A large COPY waits for its client during the call.
+            streamingPools.add(pool);
         }
         try {
             return pool.isForSmallStatements() || memoryPool.getWaiterCount() < MIN_CONGESTED_WAITER_COUNT
@@ -54,6 +57,7 @@ public final class WorkAccount implements AutoCloseable {
             if (pool.isForSmallStatements()) {
                 releaseSmallStatementPermit();
             } else {
+                streamingPools.remove(pool);
                 pool.release(1);
             }
         }
@@ -73,7 +77,7 @@ public final class WorkAccount implements AutoCloseable {
         return !streamingPools.isEmpty();
     }
 
-    /** Returns whether another session waits for a permit of a kind that this one holds while its client reads. */
+    /** Returns whether another session waits for a permit of a kind that this one holds while it waits for its client. */
     public boolean blocksPermitWaiter() {
         return streamingPools.stream().anyMatch(CapacityPool::hasWaiters);
     }

@@ -37,7 +37,7 @@ public final class ConnectionTask implements Runnable {
             SessionSettings settings = new Handshake(services, reader, writer, activity).run();
             try (WorkAccount work = new WorkAccount(services.admission(), activity::getCancellation);
                     Session session = new Session(services, reader, writer, memory, work, activity, settings)) {
-                connection.setOutputWaiter(new StalledClientPolicy(work, activity));
+                connection.setOutputWaiter(new StalledClientPolicy(work, memory.getContext(), reader, activity));
                 ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)
                         .run(() -> work.getMemory().run(session::run));
             }

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.gateway.wire.MessageReader;
+import java.util.function.LongPredicate;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -11,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets a client that does not read keep its memory and permits until other statements need them, and then ends its session.
+ * Lets a client that does not read, fetch or complete its request keep its memory and permits until other statements need them, and then ends its session.
  * Cancelling its statement would not do, because the unsent output stays until the connection closes.
  */
-record StalledClientPolicy(WorkAccount work, SessionActivity activity) implements FrontendConnection.OutputWaiter {
+record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageReader reader, SessionActivity activity) implements FrontendConnection.OutputWaiter {
     /** Shorter than the timeout of the statements that wait. */
     private static final long STALL_TIMEOUT_MILLIS = 3_000;
 
@@ -25,32 +27,35 @@ record StalledClientPolicy(WorkAccount work, SessionActivity activity) implement
         try (MemoryContext output = work.getMemory().createChild()) {
             output.addBytes(unsentBytes);
             if (!isSentWithin(sent, STALL_TIMEOUT_MILLIS, cancellation)) {
-                output.runStalled(blocksMemoryWaiter -> {
-                    while (!blocksMemoryWaiter.getAsBoolean() && !work.blocksPermitWaiter()) {
-                        if (isSentWithin(sent, POLL_INTERVAL_MILLIS, cancellation)) {
-                            return;
-                        }
-                    }
-                    activity.terminate(SqlError.of(
-                            SqlState.INSUFFICIENT_RESOURCES,
-                            "terminating connection because the client has not read its results for %d ms, and other statements wait for their resources"
-                                    .formatted(STALL_TIMEOUT_MILLIS)));
-                    cancellation.await(sent);
-                });
+                waitWhileStalled(waitMillis -> isSentWithin(sent, waitMillis, cancellation), "read its results");
+                cancellation.await(sent);
             }
         }
     }
 
     @Override
-    public long checkIdleClient(long idleMillis) {
-        if (idleMillis >= STALL_TIMEOUT_MILLIS && work.blocksPermitWaiter()) {
-            activity.terminate(SqlError.of(
-                    SqlState.INSUFFICIENT_RESOURCES,
-                    "terminating connection because the client has left a cursor, portal or COPY idle for %d ms, and other statements wait for its resources"
-                            .formatted(idleMillis)));
+    public void awaitInput(LongPredicate isReceivedWithin) {
+        boolean isInRequest = !activity.getPhase().isIdle() || reader.isReceivingLargeMessage();
+        boolean mayBlockOthers = isInRequest || work.hasStreamingPermit();
+        if (!isReceivedWithin.test(mayBlockOthers ? STALL_TIMEOUT_MILLIS : FrontendConnection.NO_TIMEOUT)) {
+            waitWhileStalled(isReceivedWithin, isInRequest ? "continued its request" : "fetched from its open cursor");
             activity.checkNotTerminated();
         }
-        return work.hasStreamingPermit() ? POLL_INTERVAL_MILLIS : 0;
+    }
+
+    /** Returns once {@code isResumedWithin} does, or terminates the session when it blocks another statement. */
+    private void waitWhileStalled(LongPredicate isResumedWithin, String expectedAction) {
+        work.getMemory().runStalled(workBlocksWaiter -> inputMemory.runStalled(inputBlocksWaiter -> {
+            while (!workBlocksWaiter.getAsBoolean() && !inputBlocksWaiter.getAsBoolean() && !work.blocksPermitWaiter()) {
+                if (isResumedWithin.test(POLL_INTERVAL_MILLIS)) {
+                    return;
+                }
+            }
+            activity.terminate(SqlError.of(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "terminating connection because the client has not %s for %d ms, and other statements wait for its resources"
+                            .formatted(expectedAction, STALL_TIMEOUT_MILLIS)));
+        }));
     }
 
     private static boolean isSentWithin(CompletableFuture<Boolean> sent, long waitMillis, Cancellation cancellation) {

@@ -1,5 +1,8 @@
 package dev.tidemark.gateway.wire;
 
+import com.google.common.base.Verify;
+import java.util.function.LongPredicate;
+import java.util.Objects;
 import com.google.common.primitives.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.memory.MemoryContext;
@@ -31,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FrontendConnection.class);
 
+    public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
     /** The socket is not read while this many bytes wait for the session. */
     private static final int MAX_QUEUED_INPUT_BYTES = 128 << 10;
 
@@ -60,9 +65,9 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         /** Blocks until {@code sent} completes, which it also does when the connection closes. */
         void awaitOutput(CompletableFuture<Boolean> sent, long unsentBytes, Cancellation cancellation);
 
-        /** May end a session that has waited {@code idleMillis} for input. Returns the milliseconds until the next call, or 0 for none. */
-        default long checkIdleClient(long idleMillis) {
-            return 0;
+        /** Blocks until {@code isReceivedWithin}, which waits for input for a number of milliseconds, returns true. */
+        default void awaitInput(LongPredicate isReceivedWithin) {
+            Verify.verify(isReceivedWithin.test(NO_TIMEOUT));
         }
     }
 
@@ -137,26 +142,32 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
 
     /** Blocks for the next bytes. {@code interruptCheck} runs after each {@link #wakeUp} and throws to end the wait. */
     byte[] takeChunk(Runnable interruptCheck) {
+        outputWaiter.awaitInput(timeoutMillis -> isReceivedWithin(timeoutMillis, interruptCheck));
+        return Objects.requireNonNull(pollChunk());
+    }
+
+    private boolean isReceivedWithin(long timeoutMillis, Runnable interruptCheck) {
         waitingThread = Thread.currentThread();
         long startNanos = System.nanoTime();
         try {
             while (true) {
                 boolean wasClosed = closed;
-                byte[] chunk = pollChunk();
-                if (chunk != null) {
-                    return chunk;
+                if (!chunks.isEmpty()) {
+                    return true;
                 }
                 if (wasClosed) {
                     throw new ConnectionClosedException();
                 }
                 interruptCheck.run();
-                long delayMillis =
-                        outputWaiter.checkIdleClient(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-                if (delayMillis == 0) {
+                if (timeoutMillis == NO_TIMEOUT) {
                     LockSupport.park(this);
-                } else {
-                    LockSupport.parkNanos(this, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+                    continue;
                 }
+                long remainingNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - (System.nanoTime() - startNanos);
+                if (remainingNanos <= 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(this, remainingNanos);
             }
         } finally {
             waitingThread = null;

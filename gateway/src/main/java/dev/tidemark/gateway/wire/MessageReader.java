@@ -93,6 +93,11 @@ public final class MessageReader {
         return message;
     }
 
+    /** Returns whether memory is reserved for a message that has not arrived completely. */
+    public boolean isReceivingLargeMessage() {
+        return reservedBytes > 0;
+    }
+
     public int getLastMessageBytes() {
         return lastMessageBytes;
     }

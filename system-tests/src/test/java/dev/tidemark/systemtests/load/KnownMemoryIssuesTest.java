@@ -18,9 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs in which memory is not counted, not bounded or not spilled. */
 class KnownMemoryIssuesTest extends SingleNodeFixture {
-    private static final String USED_MEMORY_METRIC = "tidemark_gateway_admission_used{resource=\"memory bytes\"} ";
-    private static final int METRICS_TIMEOUT_MILLIS = 30_000;
-
     @Test
     void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
         int sqlPort = cluster.getSqlPort(1);
@@ -34,7 +31,7 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
                     client.join();
                 }
                 Thread.sleep(Duration.ofMillis(300));
-                assertThat(readUsedMemoryBytes(sqlPort + 2))
+                assertThat(readUsedMemoryBytes())
                         .as("used bytes of the memory pool")
                         .isNotNegative();
             }
@@ -70,22 +67,4 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
         }
     }
 
-    private static double readUsedMemoryBytes(int httpPort) {
-        try {
-            URLConnection request = URI.create("http://127.0.0.1:" + httpPort + "/metrics")
-                    .toURL()
-                    .openConnection();
-            request.setReadTimeout(METRICS_TIMEOUT_MILLIS);
-            try (InputStream response = request.getInputStream()) {
-                return new String(response.readAllBytes(), StandardCharsets.UTF_8)
-                        .lines()
-                        .filter(line -> line.startsWith(USED_MEMORY_METRIC))
-                        .mapToDouble(line -> Double.parseDouble(line.substring(USED_MEMORY_METRIC.length())))
-                        .findFirst()
-                        .orElseThrow();
-            }
-        } catch (IOException error) {
-            throw new AssertionError("the node does not serve its metrics", error);
-        }
-    }
 }

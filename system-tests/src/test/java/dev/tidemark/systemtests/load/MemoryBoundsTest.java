@@ -1,5 +1,9 @@
 package dev.tidemark.systemtests.load;
 
+import static org.awaitility.Awaitility.await;
+import dev.tidemark.gateway.WireClient;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +37,25 @@ class MemoryBoundsTest extends SingleNodeFixture {
     void arrayToStringOfPaddedValuesStopsNoNode() throws Exception {
         String sql = "SELECT array_to_string(array_agg(n::char(8000000)), '') IS NULL FROM generate_series(1, 300) n";
         addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))).run();
+    }
+
+    /** The node reserves twice the announced length of each message, which is most of its pool in all. */
+    @Test
+    void incompleteMessagesYieldToOtherStatements() throws Exception {
+        List<WireClient> stalledClients = new ArrayList<>();
+        try {
+            for (int index = 0; index < 8; index++) {
+                stalledClients.add(WireClient.connect(cluster.getSqlPort(1))
+                        .addBytes(new byte[] {'Q'})
+                        .addBytes(Ints.toByteArray(20 << 20))
+                        .send());
+            }
+            await().until(() -> readUsedMemoryBytes() >= 320 << 20);
+            assertThat(executeForOutcome(connection, "SELECT length(repeat(n::text, 60000000)) FROM generate_series(1, 1) n"))
+                    .isEqualTo(SUCCESS);
+        } finally {
+            stalledClients.forEach(WireClient::close);
+        }
     }
 
     /** There are more readers than permits for large results, so the later ones need those of idle sessions. */

@@ -1,5 +1,8 @@
 package dev.tidemark.systemtests.load;
 
+import java.net.URLConnection;
+import java.net.URI;
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -25,6 +28,9 @@ abstract class SingleNodeFixture {
 
     private static final int SOCKET_TIMEOUT_SECONDS = 180;
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final String USED_MEMORY_METRIC = "tidemark_gateway_admission_used{resource=\"memory bytes\"} ";
+    private static final int METRICS_TIMEOUT_MILLIS = 30_000;
 
     TestCluster cluster;
     Connection connection;
@@ -76,6 +82,26 @@ abstract class SingleNodeFixture {
                     .as("the node's log after %s", outcome)
                     .isEmpty();
             assertThat(outcome).matches("(?s)5[34].*");
+        }
+    }
+
+    double readUsedMemoryBytes() {
+int httpPort = cluster.getSqlPort(1) + 2;
+        try {
+            URLConnection request = URI.create("http://127.0.0.1:" + httpPort + "/metrics")
+                    .toURL()
+                    .openConnection();
+            request.setReadTimeout(METRICS_TIMEOUT_MILLIS);
+            try (InputStream response = request.getInputStream()) {
+                return new String(response.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith(USED_MEMORY_METRIC))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(USED_MEMORY_METRIC.length())))
+                        .findFirst()
+                        .orElseThrow();
+            }
+        } catch (IOException error) {
+            throw new AssertionError("the node does not serve its metrics", error);
         }
     }
 
