@@ -53,7 +53,7 @@ public final class Limits {
     /** Most bytes that a transaction can write and still read, or roll back to a savepoint. */
     public static final int MAX_READABLE_WRITE_BYTES = 64 << 20;
 
-    /** A sort holds about seven copies of an encoding before it counts them. The longest computed value always fits. */
+    /** A sort holds about seven copies of an encoding, which must fit in the heap. The longest computed value always fits. */
     private static final long MAX_ENCODING_BYTES =
             Math.max(MAX_MESSAGE_BYTES + MAX_ROW_BYTES, Runtime.getRuntime().maxMemory() / 12);
 

@@ -126,6 +126,19 @@ public final class MemoryContext implements AutoCloseable {
         return totalBytes;
     }
 
+    /**
+     * Blocks until the pool has room for {@code byteCount} bytes of temporary copies, and returns a child that counts them. The child
+     * is smaller if the work is large, and shrinks as it grows, so that an estimate never makes the work too large for the pool.
+     */
+    public MemoryContext acquireHeadroom(long byteCount) {
+        MemoryContext headroom = createChild();
+        if (client != null) {
+            headroom.acquireBytes(0, byteCount);
+            client.addHeadroom(headroom);
+        }
+        return headroom;
+    }
+
     /** Returns whether {@code byteCount} more bytes need no wait. Work that can do without them should not take them otherwise. */
     public boolean hasRoomFor(long byteCount) {
         return client == null || client.hasRoomFor(getPoolRoot().getUsedBytes(), byteCount);

@@ -1,5 +1,7 @@
 package dev.tidemark.core.memory;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -272,6 +274,9 @@ public final class MemoryPool {
         private final long maxWaitNanos;
         private final Runnable waitListener;
 
+        /** The recent results of {@link MemoryContext#acquireHeadroom}. */
+        private final Queue<MemoryContext> headrooms = new ConcurrentLinkedQueue<>();
+
         /** The largest size that was granted. Work that streams in constant memory does not wait again. */
         private volatile long grantedBytes;
 
@@ -317,6 +322,21 @@ public final class MemoryPool {
         /** Returns the size up to which a context may take memory that it can do without. */
         long getSpareLimitBytes() {
             return largeLimitBytes / 3 * 2;
+        }
+
+        void addHeadroom(MemoryContext headroom) {
+            headrooms.removeIf(context -> context.getUsedBytes() == 0);
+            headrooms.add(headroom);
+        }
+
+        /** Releases up to {@code excessBytes} of headroom. */
+        private void reduceHeadroom(long excessBytes) {
+            long remainingBytes = excessBytes;
+            for (MemoryContext headroom : headrooms) {
+                long byteCount = Math.min(remainingBytes, headroom.getUsedBytes());
+                headroom.addBytes(-byteCount);
+                remainingBytes -= byteCount;
+            }
         }
 
         void retainBytes(long heldBytes) {
@@ -384,6 +404,10 @@ public final class MemoryPool {
         /** Returns once {@code root} may hold its bytes and {@code pendingBytes} more, which it adds to {@code context}. */
         void awaitCapacity(MemoryContext root, MemoryContext context, long pendingBytes) {
             long heldBytes = root.getUsedBytes();
+            if (heldBytes + pendingBytes > getSpareLimitBytes()) {
+                reduceHeadroom(heldBytes + pendingBytes - getSpareLimitBytes());
+                heldBytes = root.getUsedBytes();
+            }
             if (isSmallWithRoom(heldBytes, pendingBytes)) {
                 context.addBytes(pendingBytes);
                 return;

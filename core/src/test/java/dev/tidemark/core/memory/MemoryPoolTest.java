@@ -135,6 +135,17 @@ class MemoryPoolTest {
     }
 
     @Test
+    void headroomYieldsToTheGrowthOfItsWork() {
+        MemoryContext work = openContext(0);
+        try (MemoryContext headroom = work.acquireHeadroom(CAPACITY_BYTES)) {
+            assertThat(headroom.getUsedBytes()).isGreaterThan(CAPACITY_BYTES / 2);
+            work.acquireBytes(LARGE_LIMIT_BYTES);
+            assertThat(headroom.getUsedBytes()).isZero();
+        }
+        assertThat(pool.getUsedBytes()).isEqualTo(LARGE_LIMIT_BYTES);
+    }
+
+    @Test
     void closingANestedRootReleasesWhatOutlivedItsChildren() {
         MemoryContext session = openContext(0);
         MemoryContext transaction = session.createNestedRoot();

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -128,6 +129,11 @@ public final class Execution implements AutoCloseable {
     /** Returns whether all reads are of committed data, and their results are never retracted. */
     boolean readsCommittedSnapshot() {
         return !live && source.servesCommittedHistory();
+    }
+
+    /** Returns {@code input} for a consumer that encodes its rows. See {@link LargeRowCursor}. */
+    UpdateCursor admitLargeRows(UpdateCursor input) {
+        return new LargeRowCursor(input, limits.memory());
     }
 
     /** Like {@link Cursors#mapUpdates}, with the cancellation and the memory of this execution. */

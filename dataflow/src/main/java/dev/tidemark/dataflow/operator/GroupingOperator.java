@@ -110,7 +110,7 @@ abstract class GroupingOperator<G> implements Operator {
 
     /** Passes the rows of {@code input} with their group keys to {@code consumer}, and yields the errors of no group. */
     private UpdateCursor consumeInput(UpdateCursor input, BiConsumer<Bytes, Update> consumer) {
-        return execution.mapUpdates(input, (update, output) -> {
+        return execution.mapUpdates(execution.admitLargeRows(input), (update, output) -> {
             Row error = findUngroupedError(update.row());
             if (error != null) {
                 output.add(new Update(error, update.diff()));

@@ -244,7 +244,7 @@ final class JoinOperator implements Operator {
         private int openProbeLimit = 1;
 
         ProbeQueue(UpdateCursor input, long timestamp) {
-            this.input = input;
+            this.input = execution.admitLargeRows(input);
             this.timestamp = timestamp;
         }
 

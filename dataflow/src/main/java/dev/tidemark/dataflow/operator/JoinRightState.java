@@ -35,7 +35,7 @@ final class JoinRightState {
     /** Right rows that are being read into {@code index}. */
     record Request(UpdateCursor rows, RowIndex index, boolean temporary) implements AutoCloseable {
         RowIndex awaitRows() {
-            rows.drain(index::add);
+            index.addAll(rows);
             return index;
         }
 
@@ -123,7 +123,7 @@ final class JoinRightState {
             if (cachedTimestamp != timestamp) {
                 index.close();
                 index = matcher.createRightIndex(operatorExecution);
-                input.evaluate(null, timestamp, execution).drain(index::add);
+                index.addAll(input.evaluate(null, timestamp, execution));
                 cachedTimestamp = timestamp;
             }
             return new Request(Cursors.EMPTY, index, false);

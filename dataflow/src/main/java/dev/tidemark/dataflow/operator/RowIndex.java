@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.dataflow.source.UpdateCursor;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -49,6 +50,10 @@ final class RowIndex implements AutoCloseable {
         this.storage = storage;
         this.resources = execution.createChild(false);
         this.memory = resources.createChild(false);
+    }
+
+    void addAll(UpdateCursor updates) {
+        resources.admitLargeRows(updates).drain(this::add);
     }
 
     void add(Update update) {

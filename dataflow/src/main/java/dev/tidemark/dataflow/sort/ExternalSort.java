@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.sort;
 
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
@@ -15,9 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts one stream of updates through a {@link SpillStore}. Updates with equal sort keys keep their order. */
 public final class ExternalSort implements AutoCloseable {
+    /** A row is copied out of its block, and then decoded. */
+    private static final int OUTPUT_COPY_COUNT = 3;
+
     private final SortKey[] order;
     private final SpillStore store;
-    private final ByteWriter key = new ByteWriter(64);
+    private ByteWriter key = new ByteWriter(64);
+    private MemoryContext outputHeadroom = MemoryContext.UNTRACKED;
+    private long maxRowBytes;
     private long updateCount;
 
     public ExternalSort(List<SortKey> order, DataflowLimits limits) {
@@ -50,7 +57,11 @@ public final class ExternalSort implements AutoCloseable {
     /** Returns the sorted updates of {@code input} and those added before. Closing the cursor closes this sort. */
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
-            input.drain(this::add);
+            new LargeRowCursor(input, store.getMemory()).drain(this::add);
+            key = new ByteWriter(0);
+            if (maxRowBytes > LargeRowCursor.MIN_ROW_BYTES) {
+                outputHeadroom = store.getMemory().acquireHeadroom(OUTPUT_COPY_COUNT * maxRowBytes);
+            }
             return Cursors.fromIterator(store.findRows(Bytes.EMPTY).iterateUpdates());
         });
         return Cursors.withCloseAction(output, this::close);
@@ -63,11 +74,13 @@ public final class ExternalSort implements AutoCloseable {
         }
         KeyCodec.writeValue(key, updateCount++);
         store.add(key, update.row(), update.diff());
+        maxRowBytes = Math.max(maxRowBytes, update.row().getEncoded().length);
     }
 
     /** Frees the memory and the file. */
     @Override
     public void close() {
+        outputHeadroom.close();
         store.close();
     }
 }

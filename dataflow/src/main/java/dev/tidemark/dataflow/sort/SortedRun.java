@@ -43,7 +43,7 @@ record SortedRun(List<Block> blocks, long sizeBytes, long heapBytes, int maxBloc
     static final class Builder {
         private final @Nullable SpillFile file;
         private final List<Block> blocks = new ArrayList<>();
-        private final ByteWriter writer = new ByteWriter(64);
+        private ByteWriter writer = new ByteWriter(64);
         private Bytes firstKey = Bytes.EMPTY;
         private long sizeBytes;
         private long heapBytes;
@@ -72,7 +72,12 @@ record SortedRun(List<Block> blocks, long sizeBytes, long heapBytes, int maxBloc
         }
 
         private void finishBlock() {
-            byte[] block = writer.toByteArray();
+            // The array of one large entry has its exact size, and is not copied.
+            boolean isArrayFull = writer.getLength() == writer.getArray().length;
+            byte[] block = isArrayFull ? writer.getArray() : writer.toByteArray();
+            if (isArrayFull) {
+                writer = new ByteWriter(64);
+            }
             blocks.add(new Block(firstKey, file == null ? () -> block : file.writeBlock(block)));
             sizeBytes += block.length;
             heapBytes += BLOCK_OBJECT_BYTES + firstKey.getLength() + (file == null ? block.length : 0);

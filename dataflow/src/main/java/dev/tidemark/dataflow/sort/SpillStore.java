@@ -67,6 +67,10 @@ public final class SpillStore implements AutoCloseable {
         this.maxBufferBytes = Math.min(SortBuffer.MAX_BYTES, limits.sortRunBytes() / (MAX_PENDING_RUN_COUNT + 1));
     }
 
+    MemoryContext getMemory() {
+        return memory;
+    }
+
     /** Adds {@code diff} copies of {@code row}. No key may be a proper prefix of another. */
     public void add(Bytes key, Row row, long diff) {
         addEntry(key.getArray(), key.getLength(), row, diff);

@@ -1,5 +1,9 @@
 package dev.tidemark.systemtests.load;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import static org.awaitility.Awaitility.await;
 import dev.tidemark.gateway.WireClient;
 import com.google.common.primitives.Ints;
@@ -37,6 +41,23 @@ class MemoryBoundsTest extends SingleNodeFixture {
     void arrayToStringOfPaddedValuesStopsNoNode() throws Exception {
         String sql = "SELECT array_to_string(array_agg(n::char(8000000)), '') IS NULL FROM generate_series(1, 300) n";
         addTimeout(() -> assertNodeSurvived(executeForOutcome(connection, sql))).run();
+    }
+
+    @Test
+    void concurrentSortsOfLargeRowsStopNoNode() throws Exception {
+        executeAll(connection, "CREATE TABLE sizes (n int PRIMARY KEY)", "INSERT INTO sizes VALUES (1)");
+        String sql = "SELECT n FROM (SELECT n, repeat('x', 3000000 + n) x FROM sizes) s ORDER BY ARRAY[%sx]"
+                .formatted("x, ".repeat(9));
+        List<Callable<String>> sorts = openConnections(8).stream()
+                .<Callable<String>>map(session -> () -> executeForOutcome(session, sql))
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<String> outcomes = threads.invokeAll(sorts).stream().map(Future::resultNow).toList();
+            for (String outcome : outcomes) {
+                assertNodeSurvived(outcome);
+            }
+            assertThat(outcomes).contains(SUCCESS);
+        }
     }
 
     /** The node reserves twice the announced length of each message, which is most of its pool in all. */
