@@ -196,7 +196,9 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         if (!channel.isWritable() && !closed) {
             CompletableFuture<Boolean> sent = new CompletableFuture<>();
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> sent.complete(result.isSuccess()));
-            outputWaiter.awaitOutput(sent, channel.bytesBeforeWritable(), cancellation);
+            long unsentBytes = channel.bytesBeforeWritable();
+            // Netty reports Long.MAX_VALUE once it has closed the channel, which precedes channelInactive.
+            outputWaiter.awaitOutput(sent, unsentBytes == Long.MAX_VALUE ? 0 : unsentBytes, cancellation);
         }
     }
 

@@ -19,26 +19,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs in which memory is not counted, not bounded or not spilled. */
 class KnownMemoryIssuesTest extends SingleNodeFixture {
     @Test
-    void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
-        int sqlPort = cluster.getSqlPort(1);
-        allowFailure("K76", addTimeout(() -> {
-            for (int round = 0; round < 12; round++) {
-                List<Thread> clients = IntStream.range(0, 6)
-                        .mapToObj(
-                                _ -> Thread.ofPlatform().daemon().start(() -> disconnectWithMessagesInFlight(sqlPort)))
-                        .toList();
-                for (Thread client : clients) {
-                    client.join();
-                }
-                Thread.sleep(Duration.ofMillis(300));
-                assertThat(readUsedMemoryBytes())
-                        .as("used bytes of the memory pool")
-                        .isNotNegative();
-            }
-        }));
-    }
-
-    @Test
     void insertSelectWithIdentityColumnMayExceedStatementMemory() throws Exception {
         executeAll(
                 connection,
@@ -49,22 +29,6 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
         allowFailure(
                 "K79",
                 addTimeout(() -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS)));
-    }
-
-    private static void disconnectWithMessagesInFlight(int sqlPort) {
-        String parameter = "d".repeat(400_000);
-        for (int index = 0; index < 60; index++) {
-            try (WireClient client = WireClient.connect(sqlPort)) {
-                for (int pipeline = 0; pipeline < 2; pipeline++) {
-                    client.addParse("", "SELECT $1::text")
-                            .addBind("", "", parameter)
-                            .addExecute("", 0)
-                            .addMessage('S');
-                }
-                client.send();
-                LockSupport.parkNanos(Duration.ofMillis(5).toNanos() * index / 60);
-            }
-        }
     }
 
 }

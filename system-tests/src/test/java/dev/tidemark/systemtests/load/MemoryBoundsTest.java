@@ -1,5 +1,7 @@
 package dev.tidemark.systemtests.load;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ExecutorService;
@@ -100,4 +102,39 @@ class MemoryBoundsTest extends SingleNodeFixture {
                 })
                 .run();
     }
+
+    @Test
+    void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
+        int sqlPort = cluster.getSqlPort(1);
+            for (int round = 0; round < 12; round++) {
+                List<Thread> clients = IntStream.range(0, 6)
+                        .mapToObj(
+                                _ -> Thread.ofPlatform().daemon().start(() -> disconnectWithMessagesInFlight(sqlPort)))
+                        .toList();
+                for (Thread client : clients) {
+                    client.join();
+                }
+                Thread.sleep(Duration.ofMillis(300));
+                assertThat(readUsedMemoryBytes())
+                        .as("used bytes of the memory pool")
+                        .isNotNegative();
+            }
+    }
+
+    private static void disconnectWithMessagesInFlight(int sqlPort) {
+        String parameter = "d".repeat(400_000);
+        for (int index = 0; index < 60; index++) {
+            try (WireClient client = WireClient.connect(sqlPort)) {
+                for (int pipeline = 0; pipeline < 2; pipeline++) {
+                    client.addParse("", "SELECT $1::text")
+                            .addBind("", "", parameter)
+                            .addExecute("", 0)
+                            .addMessage('S');
+                }
+                client.send();
+                LockSupport.parkNanos(Duration.ofMillis(5).toNanos() * index / 60);
+            }
+        }
+    }
+
 }
