@@ -1,6 +1,5 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -13,6 +12,7 @@ import dev.tidemark.dataflow.sort.ExternalSort;
 import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.dataflow.source.MappingCursor;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;

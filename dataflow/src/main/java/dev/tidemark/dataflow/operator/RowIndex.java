@@ -1,12 +1,12 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.dataflow.source.UpdateCursor;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.sort.MergeReader;
 import dev.tidemark.dataflow.sort.SpillStore;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;

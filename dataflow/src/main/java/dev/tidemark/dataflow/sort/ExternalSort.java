@@ -1,15 +1,15 @@
 package dev.tidemark.dataflow.sort;
 
-import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.List;

@@ -28,7 +28,8 @@ public final class LargeRowCursor implements UpdateCursor {
         headroom.close();
         List<Update> batch = input.next();
         // A large row fills its batch, so it is the last.
-        long rowBytes = batch == null || batch.isEmpty() ? 0 : batch.getLast().row().estimateHeapBytes();
+        long rowBytes =
+                batch == null || batch.isEmpty() ? 0 : batch.getLast().row().estimateHeapBytes();
         if (rowBytes > MIN_ROW_BYTES) {
             headroom = memory.acquireHeadroom(COPY_COUNT * rowBytes);
         }

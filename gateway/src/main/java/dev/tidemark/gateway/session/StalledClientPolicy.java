@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.session;
 
-import dev.tidemark.gateway.wire.MessageReader;
-import java.util.function.LongPredicate;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -9,14 +7,17 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.wire.FrontendConnection;
+import dev.tidemark.gateway.wire.MessageReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * Lets a client that does not read, fetch or complete its request keep its memory and permits until other statements need them, and then ends its session.
  * Cancelling its statement would not do, because the unsent output stays until the connection closes.
  */
-record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageReader reader, SessionActivity activity) implements FrontendConnection.OutputWaiter {
+record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageReader reader, SessionActivity activity)
+        implements FrontendConnection.OutputWaiter {
     /** Shorter than the timeout of the statements that wait. */
     private static final long STALL_TIMEOUT_MILLIS = 3_000;
 
@@ -45,17 +46,20 @@ record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageR
 
     /** Returns once {@code isResumedWithin} does, or terminates the session when it blocks another statement. */
     private void waitWhileStalled(LongPredicate isResumedWithin, String expectedAction) {
-        work.getMemory().runStalled(workBlocksWaiter -> inputMemory.runStalled(inputBlocksWaiter -> {
-            while (!workBlocksWaiter.getAsBoolean() && !inputBlocksWaiter.getAsBoolean() && !work.blocksPermitWaiter()) {
-                if (isResumedWithin.test(POLL_INTERVAL_MILLIS)) {
-                    return;
-                }
-            }
-            activity.terminate(SqlError.of(
-                    SqlState.INSUFFICIENT_RESOURCES,
-                    "terminating connection because the client has not %s for %d ms, and other statements wait for its resources"
-                            .formatted(expectedAction, STALL_TIMEOUT_MILLIS)));
-        }));
+        work.getMemory()
+                .runStalled(workBlocksWaiter -> inputMemory.runStalled(inputBlocksWaiter -> {
+                    while (!workBlocksWaiter.getAsBoolean()
+                            && !inputBlocksWaiter.getAsBoolean()
+                            && !work.blocksPermitWaiter()) {
+                        if (isResumedWithin.test(POLL_INTERVAL_MILLIS)) {
+                            return;
+                        }
+                    }
+                    activity.terminate(SqlError.of(
+                            SqlState.INSUFFICIENT_RESOURCES,
+                            "terminating connection because the client has not %s for %d ms, and other statements wait for its resources"
+                                    .formatted(expectedAction, STALL_TIMEOUT_MILLIS)));
+                }));
     }
 
     private static boolean isSentWithin(CompletableFuture<Boolean> sent, long waitMillis, Cancellation cancellation) {

@@ -1,8 +1,6 @@
 package dev.tidemark.gateway.wire;
 
 import com.google.common.base.Verify;
-import java.util.function.LongPredicate;
-import java.util.Objects;
 import com.google.common.primitives.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.memory.MemoryContext;
@@ -18,6 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

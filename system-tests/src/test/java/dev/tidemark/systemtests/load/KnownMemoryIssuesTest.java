@@ -4,16 +4,6 @@ import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.gateway.WireClient;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which memory is not counted, not bounded or not spilled. */
@@ -30,5 +20,4 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
                 "K79",
                 addTimeout(() -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS)));
     }
-
 }

@@ -1,20 +1,20 @@
 package dev.tidemark.systemtests.load;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import static org.awaitility.Awaitility.await;
-import dev.tidemark.gateway.WireClient;
-import com.google.common.primitives.Ints;
-import java.util.ArrayList;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Ints;
+import dev.tidemark.gateway.WireClient;
 import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class MemoryBoundsTest extends SingleNodeFixture {
                 .<Callable<String>>map(session -> () -> executeForOutcome(session, sql))
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<String> outcomes = threads.invokeAll(sorts).stream().map(Future::resultNow).toList();
+            List<String> outcomes =
+                    threads.invokeAll(sorts).stream().map(Future::resultNow).toList();
             for (String outcome : outcomes) {
                 assertNodeSurvived(outcome);
             }
@@ -74,7 +75,8 @@ class MemoryBoundsTest extends SingleNodeFixture {
                         .send());
             }
             await().until(() -> readUsedMemoryBytes() >= 320 << 20);
-            assertThat(executeForOutcome(connection, "SELECT length(repeat(n::text, 60000000)) FROM generate_series(1, 1) n"))
+            assertThat(executeForOutcome(
+                            connection, "SELECT length(repeat(n::text, 60000000)) FROM generate_series(1, 1) n"))
                     .isEqualTo(SUCCESS);
         } finally {
             stalledClients.forEach(WireClient::close);
@@ -106,19 +108,18 @@ class MemoryBoundsTest extends SingleNodeFixture {
     @Test
     void disconnectsLeaveUsedMemoryNonNegative() throws Exception {
         int sqlPort = cluster.getSqlPort(1);
-            for (int round = 0; round < 12; round++) {
-                List<Thread> clients = IntStream.range(0, 6)
-                        .mapToObj(
-                                _ -> Thread.ofPlatform().daemon().start(() -> disconnectWithMessagesInFlight(sqlPort)))
-                        .toList();
-                for (Thread client : clients) {
-                    client.join();
-                }
-                Thread.sleep(Duration.ofMillis(300));
-                assertThat(readUsedMemoryBytes())
-                        .as("used bytes of the memory pool")
-                        .isNotNegative();
+        for (int round = 0; round < 12; round++) {
+            List<Thread> clients = IntStream.range(0, 6)
+                    .mapToObj(_ -> Thread.ofPlatform().daemon().start(() -> disconnectWithMessagesInFlight(sqlPort)))
+                    .toList();
+            for (Thread client : clients) {
+                client.join();
             }
+            Thread.sleep(Duration.ofMillis(300));
+            assertThat(readUsedMemoryBytes())
+                    .as("used bytes of the memory pool")
+                    .isNotNegative();
+        }
     }
 
     private static void disconnectWithMessagesInFlight(int sqlPort) {
@@ -136,5 +137,4 @@ class MemoryBoundsTest extends SingleNodeFixture {
             }
         }
     }
-
 }

@@ -1,8 +1,5 @@
 package dev.tidemark.systemtests.load;
 
-import java.net.URLConnection;
-import java.net.URI;
-import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -10,6 +7,9 @@ import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
@@ -86,7 +86,7 @@ abstract class SingleNodeFixture {
     }
 
     double readUsedMemoryBytes() {
-int httpPort = cluster.getSqlPort(1) + 2;
+        int httpPort = cluster.getSqlPort(1) + 2;
         try {
             URLConnection request = URI.create("http://127.0.0.1:" + httpPort + "/metrics")
                     .toURL()
