@@ -7,6 +7,7 @@ source supplied the ids.
 
 **Cause.** `OrdinalNode` keeps every encoded row of a write in a map on the heap, so that it can retract the same number later.
 
-**Open.** No fix was attempted.
+**Fix.** The numbers move to a `SpillStore` (`SpilledOrdinals`), keyed by the row's hash. So do those of `AscendingOrdinalNode`, which serves
+`ORDER BY`; [K131](bug-k131-sorted-identity-insert-catch-up.md) is what remains of it.
 
-**Test.** `KnownMemoryIssuesTest.insertSelectWithIdentityColumnMayExceedStatementMemory`, expected to fail.
+**Tests.** `MemoryBoundsTest.insertSelectWithIdentityColumnMayExceedStatementMemory` and `DataflowCostTest.spilledOrdinalsCatchUp`.

@@ -413,6 +413,55 @@ class DataflowCostTest {
         }
     }
 
+    /** New sort keys in the middle need all rows in memory, so {@code changesKeys} raises the limit. The rows spill first in each case. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void spilledOrdinalsCatchUp(boolean isSorted, boolean changesKeys) {
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                isSorted && changesKeys ? MEMORY_LIMIT_BYTES : SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
+        Plan rows = new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2)));
+        Plan sorted = new Plan.TopK(rows, List.of(), List.of(new SortKey(0, false, false)), null, null);
+        SplittableRandom random = new SplittableRandom(1);
+        try (Dataflow dataflow = DataflowPlan.compile(new Plan.Ordinal(isSorted ? sorted : rows, 1), TestPlans.CATALOG)
+                .start(database, DataflowPlan.Mode.LIVE)) {
+            Map<Row, Long> numbered = addUpdates(new HashMap<>(), dataflow.hydrate(0));
+            for (long timestamp = 1; timestamp <= 20; timestamp++) {
+                database.beginTransaction();
+                long deletedId = timestamp * 100 + random.nextLong(100);
+                long newId = ROW_COUNT + 2 * timestamp;
+                long newKey = changesKeys && timestamp > 10 ? random.nextLong(-5, 30) : deletedId % 7;
+                database.deleteRow(UNINDEXED, Row.of(deletedId));
+                database.deleteRow(UNINDEXED, Row.of(deletedId + 5_000));
+                database.upsertRow(UNINDEXED, Row.of(newId, 0L, newKey, 0L));
+                database.upsertRow(UNINDEXED, Row.of(newId + 1, 0L, 6 + timestamp / 2, 0L));
+                addUpdates(numbered, dataflow.advance(2 * timestamp - 1));
+                database.beginTransaction();
+                database.upsertRow(UNINDEXED, Row.of(deletedId, 0L, (deletedId + 5_000) % 7, 0L));
+                addUpdates(numbered, dataflow.advance(2 * timestamp));
+
+                assertThat(numbered.values()).containsOnly(1L);
+                assertThat(numbered.keySet().stream().map(row -> row.get(1)).distinct())
+                        .hasSize(numbered.size());
+                assertThat(numbered.keySet().stream()
+                                .sorted(Comparator.comparing(row -> row.getLong(isSorted ? 1 : 0)))
+                                .map(row -> row.getLong(0))
+                                .toList())
+                        .isEqualTo(database.listRows(UNINDEXED, 2 * timestamp).stream()
+                                .map(row -> row.getLong(2))
+                                .sorted()
+                                .toList());
+            }
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
     @Test
     void rowIdentitiesFromAnIntegerKeyKeepAPlanLinear() {
         Plan plan = new Plan.Ordinal(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), null);

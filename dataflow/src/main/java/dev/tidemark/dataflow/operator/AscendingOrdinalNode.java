@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A new row takes a free number between those of its neighbors. If there is none, it takes the number of its successor, which is
  * renumbered in the same way. When that affects many rows, all rows are renumbered once with a free number after each, so that later
  * changes cost work in proportion to the new rows, and not to the whole input.
+ *
+ * <p>A load that outgrows its memory spills. Spilled rows can be removed, replaced by rows with the same sort key, and followed by new last
+ * rows. Any other new row needs its neighbors, and moves all rows back to memory.
  */
 record AscendingOrdinalNode(
         Node input, List<SortKey> order, @Nullable Integer sequenceId, int inputWidth) implements Node {
@@ -57,7 +60,11 @@ record AscendingOrdinalNode(
 
     private record NumberedRow(Bytes sortKey, long number, Bytes encodedRow) {
         Update toUpdate(long diff) {
-            return new Update(Row.wrapEncoded(encodedRow.getArray()).concat(Row.of(number)), diff);
+            return new Update(decodeRow().concat(Row.of(number)), diff);
+        }
+
+        Row decodeRow() {
+            return Row.wrapEncoded(encodedRow.getArray());
         }
 
         long estimateBytes() {
@@ -83,12 +90,28 @@ record AscendingOrdinalNode(
 
         private final Queue<NumberedRow> unnumberedRows = new PriorityQueue<>(BY_KEY_AND_NUMBER);
         private final LongSortedSet freeNumbers = new LongRBTreeSet();
+
+        /** The account of the rows in memory, and of {@link #vacancies}. */
+        private final Execution memory;
+
+        /** While it is present it has all rows, and {@link #numberedRows} is empty. */
+        private @Nullable SpilledOrdinals spilled;
+
+        /** The sort keys and numbers of the rows that were removed from {@link #spilled}. */
+        private final NavigableSet<NumberedRow> vacancies = new TreeSet<>(BY_KEY_AND_NUMBER);
+
+        /** The greatest sort key and number that {@link #spilled} has had, and the greatest number of a lesser key. */
+        private Bytes lastKey = Bytes.EMPTY;
+
+        private long maxNumber;
+        private long lastLowerBound;
         private long counter;
         private int shiftedRowCount;
 
         AscendingOrdinalOperator(Execution execution) {
             this.execution = execution;
             this.source = input.start(execution);
+            this.memory = execution.createChild(false);
         }
 
         @Override
@@ -99,14 +122,50 @@ record AscendingOrdinalNode(
                 }
                 for (long remaining = update.diff(); remaining > 0; remaining--) {
                     NumberedRow row = createRow(update.row());
+                    if (row.sortKey().compareTo(lastKey) < 0) {
+                        restoreRows();
+                    }
                     long number = sequenceId == null
                             ? ++counter
                             : execution
                                     .getEnvironment()
                                     .allocateSequenceValue(sequenceId, update.row(), getLowerBound(row));
                     output.add(addRow(row.withNumber(number)));
+                    if (spilled == null && freeNumbers.isEmpty() && memory.shouldSpill()) {
+                        spillRows();
+                    }
                 }
             });
+        }
+
+        private void spillRows() {
+            NumberedRow last = numberedRows.getLast();
+            lastKey = last.sortKey();
+            maxNumber = last.number();
+            lastLowerBound = getLowerBound(last);
+            SpilledOrdinals target = new SpilledOrdinals(execution);
+            spilled = target;
+            memory.close();
+            rowsByEncoding.clear();
+            numberedRows.forEach(row -> target.addOrdinal(row.decodeRow(), row.number()));
+            numberedRows.clear();
+        }
+
+        private void restoreRows() {
+            if (spilled != null) {
+                try (SpilledOrdinals rows = spilled) {
+                    spilled = null;
+                    for (NumberedRow vacancy : vacancies) {
+                        freeNumbers.add(vacancy.number());
+                        memory.reserveBytes(-vacancy.estimateBytes());
+                    }
+                    vacancies.clear();
+                    rows.visitOrdinals((row, number) -> {
+                        execution.getEnvironment().getCancellation().throwIfCancelled();
+                        indexRow(createRow(row).withNumber(number));
+                    });
+                }
+            }
         }
 
         @Override
@@ -136,12 +195,22 @@ record AscendingOrdinalNode(
             for (long remaining = update.diff(); remaining > 0; remaining--) {
                 unnumberedRows.add(createRow(update.row()));
             }
+            if (spilled != null && update.diff() < 0) {
+                Bytes sortKey = encodeSortKey(update.row());
+                for (long number : spilled.removeOrdinals(update.row(), -update.diff())) {
+                    NumberedRow vacancy = new NumberedRow(sortKey, number, Bytes.EMPTY);
+                    memory.reserveBytes(vacancy.estimateBytes());
+                    vacancies.add(vacancy);
+                    output.add(new Update(update.row().concat(Row.of(number)), -1));
+                }
+                return;
+            }
             for (long remaining = update.diff(); remaining < 0; remaining++) {
                 Bytes encodedRow = Bytes.wrap(update.row().getEncoded());
                 NumberedRow row = rowsByEncoding.floor(new NumberedRow(Bytes.EMPTY, Long.MAX_VALUE, encodedRow));
                 Verify.verify(row != null && row.encodedRow().equals(encodedRow), "retraction of an absent row");
                 output.add(removeRow(Objects.requireNonNull(row)));
-                execution.reserveBytes(-row.estimateBytes());
+                memory.reserveBytes(-row.estimateBytes());
             }
         }
 
@@ -154,6 +223,18 @@ record AscendingOrdinalNode(
                 return renumberWithGaps();
             }
             NumberedRow row = unnumberedRows.remove();
+            if (spilled != null) {
+                NumberedRow vacancy = vacancies.ceiling(row.withNumber(Long.MIN_VALUE));
+                if (vacancy != null && vacancy.sortKey().equals(row.sortKey())) {
+                    vacancies.remove(vacancy);
+                    memory.reserveBytes(-vacancy.estimateBytes());
+                    return UpdateCursor.of(List.of(addRow(row.withNumber(vacancy.number()))));
+                }
+                if (row.sortKey().compareTo(lastKey) >= 0) {
+                    return UpdateCursor.of(List.of(addRow(row.withNumber(findFreeNumber(maxNumber)))));
+                }
+                restoreRows();
+            }
             List<Update> output = new ArrayList<>(2);
             NumberedRow successor = numberedRows.higher(row.withNumber(Long.MAX_VALUE));
             long number = findFreeNumber(getLowerBound(row));
@@ -204,23 +285,44 @@ record AscendingOrdinalNode(
 
         /** Returns the greatest number of the rows that sort strictly before {@code row}. */
         private long getLowerBound(NumberedRow row) {
+            if (spilled != null) {
+                return row.sortKey().equals(lastKey) ? lastLowerBound : maxNumber;
+            }
             NumberedRow predecessor = numberedRows.lower(row.withNumber(Long.MIN_VALUE));
             return predecessor == null ? Long.MIN_VALUE : predecessor.number();
         }
 
-        private NumberedRow createRow(Row row) {
+        private Bytes encodeSortKey(Row row) {
             keyWriter.reset();
             order.forEach(sortKey -> ExternalSort.writeSortKey(keyWriter, row, sortKey));
-            NumberedRow result = new NumberedRow(Bytes.wrap(keyWriter.toByteArray()), 0, Bytes.wrap(row.getEncoded()));
-            execution.reserveBytes(result.estimateBytes());
+            return Bytes.wrap(keyWriter.toByteArray());
+        }
+
+        private NumberedRow createRow(Row row) {
+            NumberedRow result = new NumberedRow(encodeSortKey(row), 0, Bytes.wrap(row.getEncoded()));
+            memory.reserveBytes(result.estimateBytes());
             return result;
         }
 
         private Update addRow(NumberedRow row) {
-            numberedRows.add(row);
-            rowsByEncoding.add(row);
+            if (spilled == null) {
+                indexRow(row);
+            } else {
+                spilled.addOrdinal(row.decodeRow(), row.number());
+                memory.reserveBytes(-row.estimateBytes());
+                if (row.sortKey().compareTo(lastKey) > 0) {
+                    lastKey = row.sortKey();
+                    lastLowerBound = maxNumber;
+                }
+                maxNumber = Math.max(maxNumber, row.number());
+            }
             freeNumbers.remove(row.number());
             return row.toUpdate(1);
+        }
+
+        private void indexRow(NumberedRow row) {
+            numberedRows.add(row);
+            rowsByEncoding.add(row);
         }
 
         private Update removeRow(NumberedRow row) {

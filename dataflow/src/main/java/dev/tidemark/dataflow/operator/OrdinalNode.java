@@ -33,12 +33,18 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
     private final class OrdinalOperator implements Operator {
         private final Execution execution;
         private final Operator source;
-        private final Map<Bytes, Occurrence> occurrences = new Object2ObjectOpenHashMap<>(0);
+        private Map<Bytes, Occurrence> occurrences = new Object2ObjectOpenHashMap<>(0);
+
+        /** The account of {@link #occurrences}, which {@link #spilled} replaces once they outgrow their memory. */
+        private final Execution memory;
+
+        private @Nullable SpilledOrdinals spilled;
         private long counter;
 
         OrdinalOperator(Execution execution) {
             this.execution = execution;
             this.source = input.start(execution);
+            this.memory = execution.createChild(false);
         }
 
         @Override
@@ -61,6 +67,12 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
                 output.add(new Update(ErrorRows.widen(row, inputWidth + 1), update.diff()));
                 return;
             }
+            if (spilled != null && update.diff() < 0) {
+                for (long ordinal : spilled.removeOrdinals(row, -update.diff())) {
+                    output.add(new Update(row.concat(Row.of(ordinal)), -1));
+                }
+                return;
+            }
             int sign = Long.signum(update.diff());
             for (long remaining = Math.abs(update.diff()); remaining > 0; remaining--) {
                 output.add(new Update(row.concat(Row.of(sign > 0 ? addOccurrence(row) : removeOccurrence(row))), sign));
@@ -71,11 +83,29 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             long ordinal = sequenceId == null
                     ? ++counter
                     : execution.getEnvironment().allocateSequenceValue(sequenceId, row, Long.MIN_VALUE);
-            if (execution.isLive()) {
-                execution.reserveBytes(ENTRY_BYTES + row.getEncoded().length);
+            if (spilled != null) {
+                spilled.addOrdinal(row, ordinal);
+            } else if (execution.isLive()) {
+                memory.reserveBytes(ENTRY_BYTES + row.getEncoded().length);
                 occurrences.compute(Bytes.wrap(row.getEncoded()), (_, previous) -> new Occurrence(ordinal, previous));
+                if (memory.shouldSpill()) {
+                    spillOccurrences();
+                }
             }
             return ordinal;
+        }
+
+        private void spillOccurrences() {
+            SpilledOrdinals target = new SpilledOrdinals(execution);
+            spilled = target;
+            memory.close();
+            occurrences.forEach((encodedRow, newest) -> {
+                Row row = Row.wrapEncoded(encodedRow.getArray());
+                for (Occurrence occurrence = newest; occurrence != null; occurrence = occurrence.previous()) {
+                    target.addOrdinal(row, occurrence.ordinal());
+                }
+            });
+            occurrences = Map.of();
         }
 
         private long removeOccurrence(Row row) {
@@ -84,7 +114,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             if (newest.previous() != null) {
                 occurrences.put(key, newest.previous());
             }
-            execution.reserveBytes(-ENTRY_BYTES - key.getLength());
+            memory.reserveBytes(-ENTRY_BYTES - key.getLength());
             return newest.ordinal();
         }
     }

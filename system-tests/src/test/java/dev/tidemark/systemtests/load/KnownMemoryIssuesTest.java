@@ -1,6 +1,6 @@
 package dev.tidemark.systemtests.load;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,15 +9,17 @@ import org.junit.jupiter.api.Test;
 /** Open bugs in which memory is not counted, not bounded or not spilled. */
 class KnownMemoryIssuesTest extends SingleNodeFixture {
     @Test
-    void insertSelectWithIdentityColumnMayExceedStatementMemory() throws Exception {
+    void sortedInsertSelectWithIdentityColumnCatchesUpWithANewFirstRow() throws Exception {
         executeAll(
                 connection,
-                "CREATE TABLE sources (id int PRIMARY KEY, body text)",
+                "CREATE TABLE sources (id int PRIMARY KEY)",
                 "CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text)",
-                "INSERT INTO sources SELECT n, n || repeat('c', 10000) FROM generate_series(1, 36000) n");
-        String sql = "INSERT INTO copies (body) SELECT body FROM sources";
-        allowFailure(
-                "K79",
-                addTimeout(() -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS)));
+                "INSERT INTO sources SELECT generate_series(1, 36000)",
+                "BEGIN",
+                "INSERT INTO copies (body) SELECT id || repeat('c', 10000) FROM sources ORDER BY id");
+        executeAll(openConnections(1).getFirst(), "UPDATE sources SET id = 0 WHERE id = 1");
+        expectFailure(
+                "K131",
+                () -> assertThat(executeForOutcome(connection, "COMMIT")).isEqualTo(SUCCESS));
     }
 }

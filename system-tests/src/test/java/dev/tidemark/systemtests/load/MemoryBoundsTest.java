@@ -1,6 +1,7 @@
 package dev.tidemark.systemtests.load;
 
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -61,6 +62,22 @@ class MemoryBoundsTest extends SingleNodeFixture {
             }
             assertThat(outcomes).contains(SUCCESS);
         }
+    }
+
+    @Test
+    void insertSelectWithIdentityColumnMayExceedStatementMemory() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE sources (id int PRIMARY KEY, body text)",
+                "CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text)",
+                "INSERT INTO sources SELECT n, n || repeat('c', 10000) FROM generate_series(1, 36000) n",
+                "BEGIN",
+                "INSERT INTO copies (body) SELECT body FROM sources");
+        executeAll(openConnections(1).getFirst(), "UPDATE sources SET body = 'changed' WHERE id % 1000 = 0");
+        executeAll(connection, "COMMIT");
+        assertThat(readLong(connection, "SELECT count(*) FROM copies")).isEqualTo(36_000);
+        assertThat(readLong(connection, "SELECT count(*) FROM copies WHERE body = 'changed'"))
+                .isEqualTo(36);
     }
 
     /** The node reserves twice the announced length of each message, which is most of its pool in all. */
