@@ -15,6 +15,7 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
                 "CREATE TABLE sources (id int PRIMARY KEY)",
                 "CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text)",
                 "INSERT INTO sources SELECT generate_series(1, 36000)",
+                "SET tidemark.pipeline_mode = 'atomic'",
                 "BEGIN",
                 "INSERT INTO copies (body) SELECT id || repeat('c', 10000) FROM sources ORDER BY id");
         executeAll(openConnections(1).getFirst(), "UPDATE sources SET id = 0 WHERE id = 1");

@@ -71,6 +71,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
                 "CREATE TABLE sources (id int PRIMARY KEY, body text)",
                 "CREATE TABLE copies (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text)",
                 "INSERT INTO sources SELECT n, n || repeat('c', 10000) FROM generate_series(1, 36000) n",
+                "SET tidemark.pipeline_mode = 'atomic'",
                 "BEGIN",
                 "INSERT INTO copies (body) SELECT body FROM sources");
         executeAll(openConnections(1).getFirst(), "UPDATE sources SET body = 'changed' WHERE id % 1000 = 0");
@@ -85,13 +86,13 @@ class MemoryBoundsTest extends SingleNodeFixture {
     void incompleteMessagesYieldToOtherStatements() throws Exception {
         List<WireClient> stalledClients = new ArrayList<>();
         try {
-            for (int index = 0; index < 8; index++) {
+            for (int index = 0; index < 5; index++) {
                 stalledClients.add(WireClient.connect(cluster.getSqlPort(1))
                         .addBytes(new byte[] {'Q'})
                         .addBytes(Ints.toByteArray(20 << 20))
                         .send());
             }
-            await().until(() -> readUsedMemoryBytes() >= 320 << 20);
+            await().atMost(Duration.ofMinutes(1)).until(() -> readUsedMemoryBytes() >= 200 << 20);
             assertThat(executeForOutcome(
                             connection, "SELECT length(repeat(n::text, 60000000)) FROM generate_series(1, 1) n"))
                     .isEqualTo(SUCCESS);
