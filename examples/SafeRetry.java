@@ -25,20 +25,25 @@ public class SafeRetry {
     }
 
     /**
-     * Every attempt carries the same request id, so at most one of them commits. The id is local and shares a pipeline with
-     * the UPDATE, so a connection pool cannot pass it to another write.
+     * Every attempt carries the same request id, so at most one of them commits. The id is local to a transaction
+     * block, so a connection pool cannot pass it to another write, and the driver cannot separate it from the UPDATE.
      */
     static int depositAmount(String url, String requestId, long amount) throws SQLException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try (Connection connection = DriverManager.getConnection(url);
                     PreparedStatement update = connection.prepareStatement(
                             "SELECT set_config('tidemark.request_id', ?, true);"
+                                    + " SET LOCAL tidemark.pipeline_mode = 'atomic';"
                                     + " UPDATE example_accounts SET balance = balance + ? WHERE id = 1")) {
+                connection.setAutoCommit(false);
                 update.setString(1, requestId);
                 update.setLong(2, amount);
                 update.execute();
                 update.getMoreResults();
-                return update.getUpdateCount();
+                update.getMoreResults();
+                int rowCount = update.getUpdateCount();
+                connection.commit();
+                return rowCount;
             } catch (SQLException e) {
                 // An earlier attempt has committed, but its result rows are no longer available.
                 if ("TM001".equals(e.getSQLState())) {

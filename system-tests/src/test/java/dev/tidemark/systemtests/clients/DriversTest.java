@@ -183,6 +183,14 @@ class DriversTest {
         assertThat(runPsql(url, "COPY example_accounts TO STDOUT")).isEqualTo("1\t100\n");
     }
 
+    @Test
+    void retryExampleWorksInSimpleQueryMode() throws Exception {
+        runPsql(url, "DROP TABLE IF EXISTS example_accounts");
+        assertThat(runJavaExample(HOME.resolve("examples/SafeRetry.java"), "&preferQueryMode=simple"))
+                .isEqualTo("updated rows: 1\n".repeat(2));
+        assertThat(runPsql(url, "COPY example_accounts TO STDOUT")).isEqualTo("1\t100\n");
+    }
+
     /** The outcome of the first submission cannot retain the returned row. */
     @ParameterizedTest
     @ValueSource(strings = {"SafeRetry.java", "safe_retry.py"})
@@ -204,12 +212,17 @@ class DriversTest {
 
     private String runExample(String fileName) throws IOException, InterruptedException {
         Path file = HOME.resolve("examples").resolve(fileName);
-        if (fileName.endsWith(".py")) {
-            return runProgram("python3", file, url);
-        }
+        return fileName.endsWith(".py") ? runProgram("python3", file, url) : runJavaExample(file, "");
+    }
+
+    private String runJavaExample(Path file, String urlOptions) throws IOException, InterruptedException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         return CommandResult.run(new ProcessBuilder(
-                        java, "-cp", System.getProperty("java.class.path"), file.toString(), cluster.getJdbcUrl()))
+                        java,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        file.toString(),
+                        cluster.getJdbcUrl() + urlOptions))
                 .getSuccessfulOutput();
     }
 }
