@@ -126,6 +126,10 @@ final class AccessControl {
                 SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
     }
 
+    static boolean isWrite(CompiledStatement statement) {
+        return getRequiredRole(statement) != Role.READ_ONLY;
+    }
+
     private static Role getRequiredRole(CompiledStatement statement) {
         return switch (statement.getKind()) {
             case QUERY, SUBSCRIBE, SESSION -> Role.READ_ONLY;

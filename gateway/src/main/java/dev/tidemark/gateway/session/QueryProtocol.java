@@ -6,7 +6,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.monitor.SessionActivity;
-import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.session.StatementExecutor.Position;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
@@ -37,6 +36,7 @@ final class QueryProtocol {
     private final StatementStore store;
     private final StatementPreparer preparer;
     private final StatementExecutor executor;
+    private final SplitRequestGuard splitRequests;
 
     QueryProtocol(
             GatewayServices services,
@@ -53,6 +53,7 @@ final class QueryProtocol {
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
+        this.splitRequests = new SplitRequestGuard(resources.settings(), reader);
     }
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
@@ -102,6 +103,9 @@ final class QueryProtocol {
         if (describe.target() == Target.STATEMENT) {
             PreparedStatement statement = store.getStatement(describe.name());
             List<ResultColumn> columns = pinColumns(resolveFetch(resolveExecute(statement)));
+            if (columns != null) {
+                splitRequests.recordDescription(statement);
+            }
             writer.writeParameterDescription(statement.getParameterOids());
             writer.writeRowDescription(columns, Formats.TEXT);
             return;
@@ -148,18 +152,12 @@ final class QueryProtocol {
     }
 
     private void executePortal(Portal portal, int maxRowCount, Position position) {
-        if (isRequestStatement(portal.getPlan())) {
-            resources.settings().markRequestStatement();
-        }
+        splitRequests.checkExecution(portal);
         executor.executePortal(portal, maxRowCount, position);
     }
 
-    private static boolean isRequestStatement(CompiledStatement statement) {
-        return switch (statement.parsed().node()) {
-            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.Commit _ -> false;
-            default ->
-                statement.localQuery() == null || statement.settingChanges().isEmpty();
-        };
+    void endPipeline() {
+        splitRequests.endPipeline();
     }
 
     void handleClose(FrontendMessage.Close close) {

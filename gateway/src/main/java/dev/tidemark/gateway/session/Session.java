@@ -213,6 +213,7 @@ final class Session implements AutoCloseable {
         }
         machine.endPipeline();
         settings.endPipeline(machine.getPosition(), writer::writeParameterStatus);
+        queries.endPipeline();
         writer.writeReadyForQuery(machine.getStatus());
         work.getMemory().releaseClaims();
         inPipeline = false;

@@ -28,10 +28,19 @@ public final class SessionSettings {
 
     private @Nullable SettingValues reported;
     private @Nullable RequestId requestId;
+    private @Nullable RequestIdEnd requestIdEnd;
     private long commitTimestamp;
     private long readTimestamp;
     private boolean commitTimestampChanged;
     private boolean readTimestampChanged;
+
+    /** How a request id ended although its request may have further statements. */
+    public enum RequestIdEnd {
+        /** It ended with its pipeline. */
+        EXPIRED,
+        /** Its assignment got an error. */
+        REFUSED
+    }
 
     /** The settings at a savepoint. */
     public static final class Snapshot {
@@ -105,7 +114,12 @@ public final class SessionSettings {
 
     private void setRequestId(String text, boolean local, TransactionPosition position) {
         if (!position.hasUncommittedWrite()) {
-            requestId = text.isEmpty() ? null : new RequestId(text, local, position);
+            try {
+                requestId = text.isEmpty() ? null : new RequestId(text, local, position);
+            } catch (SqlException e) {
+                requestIdEnd = RequestIdEnd.REFUSED;
+                throw e;
+            }
         } else if (!text.equals(getRequestIdText())) {
             throw SqlError.of(
                             SqlState.ACTIVE_SQL_TRANSACTION,
@@ -230,12 +244,20 @@ public final class SessionSettings {
     /** Fails a pipeline outside a block that ends by setting a local request id, because the client's next write would lack it. */
     public void checkLocalRequestIdUsed() {
         if (requestId != null && requestId.isLocalAndUnused()) {
+            requestIdEnd = RequestIdEnd.REFUSED;
             throw SqlError.of(
                             SqlState.NO_ACTIVE_SQL_TRANSACTION,
                             "a local tidemark.request_id ends with its pipeline, and no statement follows it there")
                     .withHint("Set it after BEGIN, or send it in the same pipeline as the writes.")
                     .toException();
         }
+    }
+
+    /** Returns how a request id has ended since the previous call, or null. */
+    public @Nullable RequestIdEnd takeRequestIdEnd() {
+        RequestIdEnd end = requestIdEnd;
+        requestIdEnd = null;
+        return end;
     }
 
     public long getCommitTimestamp() {
@@ -254,7 +276,10 @@ public final class SessionSettings {
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */
     public void endPipeline(TransactionPosition position, BiConsumer<String, String> reporter) {
-        retainRequestIdIf(id -> id.endPipeline(position));
+        if (requestId != null && !requestId.endPipeline(position)) {
+            requestId = null;
+            requestIdEnd = RequestIdEnd.EXPIRED;
+        }
         SettingValues values = getValues();
         if (values != reported) {
             for (Setting setting : Setting.REPORTED) {

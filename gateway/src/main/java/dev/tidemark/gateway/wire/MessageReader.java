@@ -111,6 +111,11 @@ public final class MessageReader {
         return length < input.remaining() || (length < MemoryAccount.BLOCK_BYTES && pollBytes(1 + length));
     }
 
+    /** Returns whether any part of the next message has arrived. */
+    public boolean hasInput() {
+        return pollBytes(1);
+    }
+
     /** Returns whether the next message has arrived and is a Sync. */
     public boolean isSyncNext() {
         return hasMessage() && input.get(input.position()) == 'S';

@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.clients;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,13 +14,16 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BatchBoundaryTest extends AtomicModeFixture {
     private static final int NO_FAILURE = -1;
+    private static final String INCREMENT = "UPDATE shipments SET version = version + 1 WHERE id = 1";
     private static final String SPLIT_DESCRIPTION = "without BEGIN the driver splits the batch, as the manual says";
 
     /** More executions than pgJDBC needs to switch to a server-side statement, which changes where it sends Sync. */
@@ -88,6 +93,84 @@ class BatchBoundaryTest extends AtomicModeFixture {
             bindDocks(updates, 2);
             assertCheckViolation(updates::execute);
             assertThat(sumVersions()).as(SPLIT_DESCRIPTION).isGreaterThan(3L * EXECUTION_COUNT + 3);
+        }
+    }
+
+    /** The driver sends Sync around the statement with the timestamp parameter. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SET LOCAL statement_timeout = 5000 | true",
+                "SELECT set_config('statement_timeout', '5s', true) | true",
+                "SELECT dock FROM shipments WHERE id = 1 | true",
+                "UPDATE shipments SET dock = 1 WHERE id = 1 | true",
+                "SELECT 1; SELECT status FROM shipments WHERE eta < ? | false"
+            })
+    void writeAfterTheDriversSyncNeverRunsWithoutItsId(String precedingSql, boolean returnsText) throws SQLException {
+        String update = "UPDATE shipments SET version = version + 1"
+                + (returnsText ? ", eta = ? WHERE id = 2 RETURNING status" : " WHERE id = 2");
+        int refusalCount = 0;
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement request = connection.prepareStatement(
+                        "SELECT set_config('tidemark.request_id', ?, true);" + precedingSql + ";" + update)) {
+            for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+                String requestId = UUID.randomUUID().toString();
+                request.setString(1, requestId);
+                request.setTimestamp(2, new Timestamp(1_000));
+                try {
+                    request.execute();
+                    assertThat(readLong(
+                                    administrator,
+                                    "SELECT coalesce(row_count, 0) FROM tidemark.outcome('" + requestId + "')"))
+                            .isEqualTo(precedingSql.startsWith("UPDATE") ? 2 : 1);
+                } catch (SQLException e) {
+                    assertThat(e.getSQLState()).isEqualTo("25P01");
+                    refusalCount++;
+                }
+            }
+            assertThat(refusalCount).as(SPLIT_DESCRIPTION).isPositive();
+            executeAll(connection, INCREMENT);
+            assertThat(sumVersions()).isEqualTo(EXECUTION_COUNT - refusalCount + 1);
+        }
+    }
+
+    @Test
+    void queriesUnderALocalIdMayBeSplit() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement request = connection.prepareStatement(
+                        "SET LOCAL tidemark.request_id = 'queries'; SELECT 1; SELECT status FROM shipments WHERE eta < ?")) {
+            for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+                request.setTimestamp(1, new Timestamp(1_000));
+                request.execute();
+                executeAll(connection, INCREMENT);
+            }
+        }
+        assertThat(sumVersions()).isEqualTo(EXECUTION_COUNT);
+    }
+
+    /** The driver sends each statement as a Query of its own, without waiting for the responses. */
+    @ParameterizedTest
+    @CsvSource({"simple, 0", "simple, 200000", "timed:malformed, 0"})
+    void writeThatFollowsARefusedIdInSimpleModeDoesNotRun(String requestId, int paddingLength) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url + "&preferQueryMode=simple");
+                PreparedStatement request =
+                        connection.prepareStatement("SELECT set_config('tidemark.request_id', ?, true);" + " SELECT 1"
+                                + " ".repeat(paddingLength) + ";" + INCREMENT + ";" + INCREMENT)) {
+            request.setString(1, requestId);
+            assertThatThrownBy(request::execute).isInstanceOf(SQLException.class);
+            assertThat(sumVersions()).isZero();
+            executeAll(connection, INCREMENT);
+            assertThat(sumVersions()).isOne();
+        }
+    }
+
+    @Test
+    void localIdCoversABatchThatTheDriverSplitsForItsSize() throws Exception {
+        try (Connection connection = DriverManager.getConnection(url)) {
+            String request = "SET LOCAL tidemark.request_id = 'long';" + "SELECT 1;".repeat(300) + INCREMENT;
+            executeAll(connection, request, request);
+            expectFailure("K178", () -> assertThat(sumVersions()).isOne());
         }
     }
 
