@@ -516,6 +516,7 @@ public final class LiveTransaction implements AutoCloseable {
                 && succeededCount < statements.size()
                 && statements.get(succeededCount).isHydrated()) {
             LiveStatement statement = statements.get(succeededCount);
+            host.getCancellation().throwIfCancelled();
             List<TableChanges> previousChanges = statement.getVisibleChanges();
             int index = succeededCount;
             statement.setSource(createSource(source, previousOverlay));

@@ -9,16 +9,14 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The net changes of the statements that a transaction has evaluated so far, which later statements see. Not thread-safe. */
 public final class Overlay {
-    private final Map<Integer, Map<Bytes, RowChange>> changesByTable = new Int2ObjectArrayMap<>(2);
+    private final Map<Integer, IndexedChanges> changesByTable = new Int2ObjectArrayMap<>(2);
     private final List<TableChanges> additiveChanges = new ArrayList<>(0);
     /** The tables with changes that were too large to keep. */
     private final Set<Integer> unreadableTableIds = new HashSet<>(0);
@@ -34,8 +32,8 @@ public final class Overlay {
         Overlay overlay = new Overlay();
         overlay.applyChanges(tables);
         List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
-        overlay.changesByTable.forEach(
-                (tableId, changes) -> result.add(new TableChanges(tableId, false, new ArrayList<>(changes.values()))));
+        overlay.changesByTable.forEach((tableId, changes) -> result.add(new TableChanges(
+                tableId, false, new ArrayList<>(changes.getChanges().values()))));
         return result;
     }
 
@@ -58,12 +56,9 @@ public final class Overlay {
     /** Reverts {@code tables}, which must be the last changes that were applied and not reverted. */
     void revertChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
-            Map<Bytes, RowChange> changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new LinkedHashMap<>());
+            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of()));
             for (RowChange change : table.changes()) {
-                changes.merge(
-                        change.key(),
-                        new RowChange(change.key(), change.newRow(), change.oldRow()),
-                        Overlay::composeChanges);
+                changes.applyChange(new RowChange(change.key(), change.newRow(), change.oldRow()));
             }
         }
     }
@@ -73,7 +68,9 @@ public final class Overlay {
     }
 
     boolean isEmpty() {
-        return unreadableTableIds.isEmpty() && changesByTable.values().stream().allMatch(Map::isEmpty);
+        return unreadableTableIds.isEmpty()
+                && changesByTable.values().stream()
+                        .allMatch(changes -> changes.getChanges().isEmpty());
     }
 
     /** Notes a cursor that reads this overlay while further statements run, and returns what it must call when it closes. */
@@ -88,7 +85,8 @@ public final class Overlay {
             return this;
         }
         Overlay copy = new Overlay();
-        changesByTable.forEach((tableId, changes) -> copy.changesByTable.put(tableId, new LinkedHashMap<>(changes)));
+        changesByTable.forEach(
+                (tableId, changes) -> copy.changesByTable.put(tableId, new IndexedChanges(changes.getChanges())));
         copy.unreadableTableIds.addAll(unreadableTableIds);
         return copy;
     }
@@ -99,13 +97,14 @@ public final class Overlay {
                 additiveChanges.add(table);
                 continue;
             }
-            Map<Bytes, RowChange> changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new LinkedHashMap<>());
-            table.changes().forEach(change -> changes.merge(change.key(), change, Overlay::composeChanges));
+            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of()));
+            table.changes().forEach(changes::applyChange);
         }
     }
 
     Map<Bytes, RowChange> getChanges(int tableId) {
-        return changesByTable.getOrDefault(tableId, Map.of());
+        IndexedChanges changes = changesByTable.get(tableId);
+        return changes == null ? Map.of() : changes.getChanges();
     }
 
     /** Returns the retractions and insertions that this overlay makes among the rows that {@code spec} selects. */
@@ -118,7 +117,9 @@ public final class Overlay {
         RowSelector selector = RowSelector.compile(spec);
         Set<Bytes> keys = Updates.findPrimaryKeys(spec, table);
         if (keys == null) {
-            changes.values().forEach(change -> Updates.addMatches(change, selector::matches, updates));
+            Objects.requireNonNull(changesByTable.get(spec.tableId()))
+                    .selectCandidates(spec.condition())
+                    .forEach(change -> Updates.addMatches(change, selector::matches, updates));
             return updates;
         }
         for (Bytes key : keys) {
@@ -128,11 +129,5 @@ public final class Overlay {
             }
         }
         return updates;
-    }
-
-    private static @Nullable RowChange composeChanges(RowChange earlier, RowChange later) {
-        return Objects.equals(earlier.oldRow(), later.newRow())
-                ? null
-                : new RowChange(later.key(), earlier.oldRow(), later.newRow());
     }
 }

@@ -1,0 +1,114 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.dataflow.source.KeyCondition;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net changes of one table in an {@link Overlay}. Columns by which it is read often get an index, so that the cost of a
+ * transaction is not quadratic in its statements. Several threads may read it while none changes it.
+ */
+final class IndexedChanges {
+    /** Columns are indexed after this many scans of at least {@link #MIN_INDEXED_CHANGE_COUNT} changes. */
+    private static final int MAX_SCAN_COUNT = 16;
+
+    private static final int MIN_INDEXED_CHANGE_COUNT = 64;
+    private static final int MAX_INDEX_COUNT = 4;
+    private static final Comparator<IndexEntry> ENTRY_ORDER =
+            Comparator.comparing(IndexEntry::key).thenComparing(IndexEntry::primaryKey);
+
+    private final Map<Bytes, RowChange> changes;
+    private final Map<List<Integer>, Integer> scanCounts = new HashMap<>(0);
+    private final Map<List<Integer>, NavigableSet<IndexEntry>> indexes = new HashMap<>(0);
+
+    /** A change has one entry for its old row and one for its new row, unless they are equal. */
+    private record IndexEntry(Bytes key, Bytes primaryKey) {}
+
+    IndexedChanges(Map<Bytes, RowChange> initialChanges) {
+        changes = new LinkedHashMap<>(initialChanges);
+    }
+
+    /** Returns the changes by primary key. The caller must not modify them. */
+    Map<Bytes, RowChange> getChanges() {
+        return changes;
+    }
+
+    void applyChange(RowChange change) {
+        RowChange previous = indexes.isEmpty() ? null : changes.get(change.key());
+        RowChange current = changes.merge(change.key(), change, IndexedChanges::composeChanges);
+        indexes.forEach((columns, index) -> {
+            streamEntries(previous, columns).forEach(index::remove);
+            streamEntries(current, columns).forEach(index::add);
+        });
+    }
+
+    /** Returns, once each, at least the changes whose old or new row satisfies {@code condition}. */
+    Collection<RowChange> selectCandidates(KeyCondition condition) {
+        NavigableSet<IndexEntry> index = findOrCreateIndex(condition.getColumns());
+        if (index == null) {
+            return changes.values();
+        }
+        Map<Bytes, RowChange> candidates = new LinkedHashMap<>();
+        if (condition instanceof KeyCondition.Range range) {
+            collectCandidates(index, range.lower(), key -> key.compareTo(range.upper()) < 0, candidates);
+        } else {
+            ((KeyCondition.Equal) condition)
+                    .keys()
+                    .forEach(key -> collectCandidates(index, key, key::equals, candidates));
+        }
+        return candidates.values();
+    }
+
+    private void collectCandidates(
+            NavigableSet<IndexEntry> index,
+            Bytes lowerKey,
+            Predicate<Bytes> isSelected,
+            Map<Bytes, RowChange> candidates) {
+        for (IndexEntry entry : index.tailSet(new IndexEntry(lowerKey, Bytes.EMPTY), true)) {
+            if (!isSelected.test(entry.key())) {
+                return;
+            }
+            candidates.computeIfAbsent(entry.primaryKey(), changes::get);
+        }
+    }
+
+    /** Returns null if a read by {@code columns} must scan. */
+    private synchronized @Nullable NavigableSet<IndexEntry> findOrCreateIndex(List<Integer> columns) {
+        if (!columns.isEmpty()
+                && changes.size() >= MIN_INDEXED_CHANGE_COUNT
+                && indexes.size() < MAX_INDEX_COUNT
+                && !indexes.containsKey(columns)
+                && scanCounts.merge(columns, 1, Integer::sum) > MAX_SCAN_COUNT) {
+            NavigableSet<IndexEntry> index = new TreeSet<>(ENTRY_ORDER);
+            changes.values().forEach(change -> streamEntries(change, columns).forEach(index::add));
+            indexes.put(columns, index);
+        }
+        return indexes.get(columns);
+    }
+
+    private static Stream<IndexEntry> streamEntries(@Nullable RowChange change, List<Integer> columns) {
+        return change == null
+                ? Stream.empty()
+                : Stream.concat(Stream.ofNullable(change.oldRow()), Stream.ofNullable(change.newRow()))
+                        .map(row -> new IndexEntry(KeyCodec.encodeColumns(row, columns), change.key()));
+    }
+
+    private static @Nullable RowChange composeChanges(RowChange earlier, RowChange later) {
+        return Objects.equals(earlier.oldRow(), later.newRow())
+                ? null
+                : new RowChange(later.key(), earlier.oldRow(), later.newRow());
+    }
+}
