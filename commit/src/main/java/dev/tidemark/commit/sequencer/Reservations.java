@@ -10,8 +10,10 @@ import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.dataflow.operator.OrderedPrefix;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The holder of a reservation yields only to older holders, so the oldest always makes progress. A reservation is
  * <em>wide</em> on a table if it covers more than a list of keys. A token bucket per table limits the wide ones
- * that defer a commit to 5% of the time, with a burst of 200 ms.
+ * that defer a commit to 5% of the time, with a burst of 200 ms. Another one per order of a table does so for the long
+ * reservations of queue heads that defer new first rows, as {@code ORDER BY id DESC LIMIT 1} defers every insert.
  */
 final class Reservations {
     private static final int MAX_ACTIVE_COUNT = 64;
@@ -50,6 +53,12 @@ final class Reservations {
 
     private static final long WAITER_GRACE_MICROS = 100_000;
 
+    /** Up to this duration, the reservation of a queue head is as unlimited as one of keys. */
+    private static final long MAX_UNLIMITED_HEAD_MICROS = 50_000;
+
+    private record HeadOrder(int tableId, List<SortKey> order) {}
+
+    private final Map<HeadOrder, WideReservationLimiter> headLimiters = new HashMap<>();
     private final Map<Long, Reservation> active = new LinkedHashMap<>();
     private final Map<Integer, WideReservationLimiter> wideLimiters = new HashMap<>();
     private final Multiset<Integer> reservedTableIds = HashMultiset.create();
@@ -125,14 +134,20 @@ final class Reservations {
             return RETRY_DELAY_MICROS;
         }
         Reservation reservation = new Reservation(commit, nowMicros);
+        List<WideReservationLimiter> limiters = new ArrayList<>();
+        reservation.wideTableIds.forEach(tableId -> limiters.add(getWideLimiter(tableId)));
+        headLimiters.values().removeIf(limiter -> limiter.isIdle(nowMicros));
+        if (headLimiters.get(reservation.headOrder) instanceof WideReservationLimiter limiter) {
+            limiters.add(limiter);
+        }
         long delayMicros = 0;
-        for (int tableId : reservation.wideTableIds) {
-            delayMicros = Math.max(delayMicros, getWideLimiter(tableId).getDelayMicros(reservation, nowMicros));
+        for (WideReservationLimiter limiter : limiters) {
+            delayMicros = Math.max(delayMicros, limiter.getDelayMicros(reservation, nowMicros));
         }
         if (delayMicros == 0) {
             active.put(reservation.ownerId, reservation);
             reservedTableIds.addAll(reservation.selectorsByTable.keySet());
-            reservation.wideTableIds.forEach(tableId -> getWideLimiter(tableId).start());
+            limiters.forEach(WideReservationLimiter::start);
         }
         return delayMicros;
     }
@@ -195,6 +210,15 @@ final class Reservations {
         reservation.selectorsByTable.keySet().forEach(reservedTableIds::remove);
         reservation.wideTableIds.forEach(
                 tableId -> getWideLimiter(tableId).finish(reservation.grantMicros, usedMicros));
+        if (reservation.headOrder instanceof HeadOrder order) {
+            if (usedMicros > MAX_UNLIMITED_HEAD_MICROS && reservation.defersNewRow(order.tableId())) {
+                headLimiters
+                        .computeIfAbsent(order, _ -> new WideReservationLimiter())
+                        .finish(reservation.grantMicros, usedMicros);
+            } else if (headLimiters.get(order) instanceof WideReservationLimiter limiter) {
+                limiter.finish(reservation.grantMicros, 0);
+            }
+        }
     }
 
     private WideReservationLimiter getWideLimiter(int tableId) {
@@ -227,6 +251,11 @@ final class Reservations {
             return delayMicros;
         }
 
+        /** Returns whether it is unused and its bucket is full, as in a new one. */
+        boolean isIdle(long nowMicros) {
+            return !inUse && availableMicros <= nowMicros - WIDE_REFILL_MICROS * WIDE_BURST_MICROS;
+        }
+
         void start() {
             inUse = true;
             oldestWaiter = null;
@@ -254,6 +283,9 @@ final class Reservations {
         private final List<PendingCommit> waiters = new ArrayList<>(0);
         private final @Nullable ReadSpec headHint;
 
+        /** Present if the only range that it covers in a table is a queue head. */
+        private @Nullable HeadOrder headOrder;
+
         Reservation(PendingCommit commit, long nowMicros) {
             CommitRequest request = commit.request();
             CommitRequest.ReservationRequest terms = Objects.requireNonNull(request.reservation());
@@ -278,7 +310,25 @@ final class Reservations {
                             .anyMatch(spec ->
                                     !(spec.condition() instanceof KeyCondition.Equal) && !isQueueHead(spec, request))) {
                 wideTableIds.add(tableId);
+            } else if (headHint != null
+                    && specs.stream().anyMatch(spec -> !(spec.condition() instanceof KeyCondition.Equal))) {
+                headOrder = new HeadOrder(
+                        tableId, OrderedPrefix.getReduction(headHint).order());
             }
+        }
+
+        /** Returns whether a waiter that reads no queue head adds a row to the reserved ones of {@code tableId}. */
+        boolean defersNewRow(int tableId) {
+            ReservedReads selector = Objects.requireNonNull(selectorsByTable.get(tableId));
+            return waiters.stream()
+                    .filter(waiter -> waiter.request().reads().head() == null)
+                    .flatMap(waiter -> waiter.deferredEffects().stream())
+                    .flatMap(effect -> effect.changes().stream())
+                    .filter(changes -> changes.tableId() == tableId)
+                    .flatMap(changes -> changes.changes().stream())
+                    .anyMatch(change -> change.newRow() != null
+                            && selector.coversRow(change.newRow())
+                            && (change.oldRow() == null || !selector.coversRow(change.oldRow())));
         }
 
         /** The prefix that a claim has read is a range of a few rows, unless it is the whole selection. */

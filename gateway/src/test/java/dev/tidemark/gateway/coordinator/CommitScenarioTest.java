@@ -376,6 +376,36 @@ class CommitScenarioTest {
         });
     }
 
+    /** The sequencer never folds {@code format}, so every execution needs a reservation, which covers every insert. */
+    @Test
+    void slowWritesThatReadTheNewestRowLeaveMostTimeToInserts() {
+        runToCompletion(() -> client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n"));
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(30));
+        int insertCount = 500;
+        CompletableFuture<Void> inserts = new CompletableFuture<>();
+        for (int index = 0; index < 2; index++) {
+            SimulatedClient reader = new SimulatedClient(
+                    "reader" + index, platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory());
+            platform.runInBackground(() -> {
+                reader.connect();
+                while (!inserts.isDone()) {
+                    assertThat(reader.executeWrite(
+                                            "INSERT INTO audit SELECT 0, length(format('%s', id)) FROM (SELECT id FROM holds ORDER BY id DESC LIMIT 1) AS newest")
+                                    .error())
+                            .isNull();
+                }
+            });
+        }
+
+        runToCompletion(() -> {
+            IntStream.range(100, 100 + insertCount)
+                    .forEach(id -> client.executeWrite("INSERT INTO holds VALUES (" + id + ", 0)"));
+            inserts.complete(null);
+        });
+
+        assertThat(cluster.getMetrics().reservations().count()).isBetween(2.0, insertCount / 20.0);
+    }
+
     @Test
     void closedCoordinatorStopsDroppingItsStage() {
         runToCompletion(() -> {
