@@ -23,6 +23,7 @@ import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.sort.ResultOrdering;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.CatalogChange;
 import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
@@ -127,8 +128,8 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
-    public synchronized @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
+    public synchronized @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
+        Catalog newCatalog = planned.catalog();
         if (newCatalog.version() != catalog.version() + 1) {
             return null;
         }

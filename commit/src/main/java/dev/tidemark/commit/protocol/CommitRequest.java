@@ -194,8 +194,10 @@ public record CommitRequest(
      * @param ownerId identifies the attempts of one transaction
      * @param timeoutMicros 0 to use the owner's current reservation, if any, without asking for another
      * @param evenIfFarBehind whether to reserve although the next catch-up includes changes that the tail does not hold
+     * @param catalogTimeoutMicros how long to defer other DDL if the request's catalog is outdated, or 0
      */
-    public record ReservationRequest(long ownerId, long timeoutMicros, boolean evenIfFarBehind) {
+    public record ReservationRequest(
+            long ownerId, long timeoutMicros, boolean evenIfFarBehind, long catalogTimeoutMicros) {
         /** The sequencer shortens longer timeouts to this. */
         public static final long MAX_TIMEOUT_MICROS = 500_000;
     }

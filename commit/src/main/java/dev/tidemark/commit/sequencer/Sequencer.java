@@ -53,6 +53,7 @@ public final class Sequencer {
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
+    private final CatalogReservation catalogReservation = new CatalogReservation(reservations::addResumable);
     private final FoldQueue foldQueue = new FoldQueue();
     private final StageCommitQueue stageCommits;
     private final LockHistory locks;
@@ -135,6 +136,7 @@ public final class Sequencer {
         if (!reservations.isEmpty()) {
             reservations.expireReservations(nowMicros);
         }
+        catalogReservation.expireReservation(nowMicros);
         resumeDeferredCommits();
         // The commits that a reservation deferred are older, but must not starve these.
         for (boolean isFirst = true; !foldQueue.isEmpty() && (isFirst || hasStepsInSlice()); isFirst = false) {
@@ -165,7 +167,7 @@ public final class Sequencer {
     }
 
     public boolean hasReservations() {
-        return !reservations.isEmpty();
+        return !reservations.isEmpty() || catalogReservation.isHeld();
     }
 
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
@@ -196,6 +198,7 @@ public final class Sequencer {
         }
         pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
         reservations.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
+        catalogReservation.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
         foldQueue.listCommits().forEach(pending -> recipients.add(pending.recipient()));
         return recipients;
     }
@@ -213,12 +216,22 @@ public final class Sequencer {
         if (response == null && mustWaitForOlderStage(request)) {
             response = createMismatch(false, StageCommitQueue.RETRY_DELAY_MICROS);
         }
+        // Other commits wait for the holder of a reservation of rows, so it does not wait for the catalog.
+        if (response == null && !reservations.isHeldBy(request) && catalogReservation.tryDefer(pending)) {
+            metrics.deferrals().increment();
+            return;
+        }
         response = response == null ? foldOrDefer(pending, origin) : response;
         if (response == null) {
             return;
         }
-        if (!(response instanceof Mismatch mismatch && mismatch.reserved())) {
+        // After a CatalogMismatch the holder sends its request again without catching up.
+        if (!(response instanceof Mismatch mismatch && mismatch.reserved())
+                && !(response instanceof SequencerResponse.CatalogMismatch)) {
             releaseReservation(request);
+        }
+        if (request.reservation() != null) {
+            catalogReservation.recordResponse(request, response, clock.getMonotonicMicros());
         }
         stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);

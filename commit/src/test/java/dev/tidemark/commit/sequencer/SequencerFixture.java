@@ -160,6 +160,7 @@ final class SequencerFixture implements SequencerClock {
         private boolean hasChanges = true;
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
+        private Catalog newCatalog;
 
         private RequestDraft(long rowId) {
             this.rowId = rowId;
@@ -215,8 +216,18 @@ final class SequencerFixture implements SequencerClock {
         }
 
         RequestDraft withReservation(long ownerId) {
-            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000, false);
+            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000, false, 0);
             return this;
+        }
+
+        RequestDraft withCatalogTimeout(long ownerId, long timeoutMicros) {
+            reservation = new CommitRequest.ReservationRequest(ownerId, 0, false, timeoutMicros);
+            return this;
+        }
+
+        RequestDraft withCatalogChange() {
+            newCatalog = getState().catalog().withNextVersion();
+            return withoutChanges();
         }
 
         CompletableFuture<SequencerResponse> submit() {
@@ -249,7 +260,7 @@ final class SequencerFixture implements SequencerClock {
                                     .toList(),
                             stage != null),
                     stage,
-                    null,
+                    newCatalog,
                     reservation,
                     null);
         }

@@ -99,6 +99,46 @@ class SequencerTest {
     }
 
     @Test
+    void catalogReservationDefersOnlyDdlUntilItsHolderReturns() {
+        assertResponse(
+                log.draftInsert(1).withCatalogVersion(0).withCatalogTimeout(7, 20_000),
+                SequencerResponse.CatalogMismatch.class);
+        CompletableFuture<SequencerResponse> ddl =
+                log.draftInsert(0).withCatalogChange().submit();
+        assertResponse(log.draftInsert(2), Committed.class);
+        assertThat(ddl).isNotDone();
+
+        assertResponse(log.draftInsert(1).withCatalogTimeout(7, 40_000), Committed.class);
+
+        assertThat(ddl.getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void catalogReservationTimesOut() {
+        log.draftInsert(1)
+                .withCatalogVersion(0)
+                .withCatalogTimeout(7, Long.MAX_VALUE)
+                .submit();
+        CompletableFuture<SequencerResponse> ddl =
+                log.draftInsert(0).withCatalogChange().submit();
+        log.advanceClock(499_999);
+        assertThat(ddl).isNotDone();
+
+        log.advanceClock(1);
+
+        assertThat(ddl.getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void reservationOfRowsOutlastsCatalogMismatch() {
+        reserve(selectKey(1), 7);
+        assertResponse(
+                log.draftInsert(3).withCatalogVersion(0).withReservation(7), SequencerResponse.CatalogMismatch.class);
+
+        assertThat(log.draftInsert(1).submit()).isNotDone();
+    }
+
+    @Test
     void duplicateDeliveryCommitsOnce() {
         RequestDraft request = log.draftInsert(1);
         assertResponse(request, Committed.class);

@@ -4,7 +4,6 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
-import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -112,10 +111,10 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     }
 
     @Override
-    public @Nullable CommitReport changeCatalog(
-            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
+    public @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
         ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
-        if (clusterSnapshot.catalog().version() + 1 != newCatalog.version()) {
+        CatalogChange change = planned.rebaseOnto(clusterSnapshot.catalog()).orElse(null);
+        if (change == null) {
             return null;
         }
         TransactionState state =
@@ -126,13 +125,13 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         RoundResult result;
         try (MemoryContext _ = state.getLimits().memory();
                 Workspace workspace = new Workspace(services, state, clusterSnapshot, false)) {
-            writes.forEach(workspace::add);
+            change.writes().forEach(workspace::add);
             result = new CommitRound(
                             services,
                             state,
                             workspace,
-                            List.of(new CommitRequest.Boundary(writes.size(), id, true)),
-                            new CommitRound.CatalogChange(newCatalog, digest))
+                            List.of(new CommitRequest.Boundary(change.writes().size(), change.id(), true)),
+                            change)
                     .run();
         } catch (Workspace.PlanChangedException e) {
             return null;

@@ -13,7 +13,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -40,15 +39,12 @@ final class CommitRound {
     private final LiveTransaction live;
     private final List<Boundary> boundaries;
     private final RecordedOutcomes outcomes;
-    private final @Nullable Catalog newCatalog;
     private final ReservationPolicy reservations;
+    private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
     private int mismatchCount;
     private boolean holdsReservation;
-
-    /** The catalog that takes effect with the round, and the digest of the DDL statement that made it. */
-    record CatalogChange(Catalog catalog, long digest) {}
 
     CommitRound(
             Services services,
@@ -60,7 +56,7 @@ final class CommitRound {
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
-        newCatalog = catalogChange == null ? null : catalogChange.catalog();
+        this.catalogChange = catalogChange;
         outcomes = new RecordedOutcomes(
                 services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.digest());
         live = workspace.getLive();
@@ -74,6 +70,21 @@ final class CommitRound {
      * @throws SqlException 40003 if the outcome is unknown; any other exception means that nothing was written
      */
     RoundResult run() {
+        long catalogVersion = live.getCatalog().version();
+        try {
+            return evaluateAndCommit();
+        } catch (SqlException e) {
+            // A worker can apply the DROP of a table that the DDL step uses before this gateway has that catalog.
+            if (catalogChange != null
+                    && e.getState() == SqlState.UNDEFINED_TABLE
+                    && refreshSnapshot().catalog().version() != catalogVersion) {
+                throw new Workspace.PlanChangedException();
+            }
+            throw e;
+        }
+    }
+
+    private RoundResult evaluateAndCommit() {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
         // A round with more transactions than these two stays small.
@@ -153,36 +164,50 @@ final class CommitRound {
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
         QueueHead head = QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
-        CommitRequest request = RequestBuilder.build(
-                workspace,
-                state.getArrivalTimestamp(),
-                outcomes.signBoundaries(),
-                newCatalog,
-                chooseReservation(head != null),
-                head,
-                this::needsUpload);
-        state.setPhase(Progress.Phase.COMMITTING);
-        state.countAttempt();
-        long sendNanos = services.platform().getNanos();
-        switch (services.sequencer().sendOnce(request, state.getCancellation())) {
-            case SequencerResponse.Committed committed -> {
-                return CommittedResults.computeResult(() -> createResult(committed));
-            }
-            case SequencerResponse.Mismatch mismatch ->
-                catchUp(mismatch, services.platform().getNanos() - sendNanos);
-            case SequencerResponse.CatalogMismatch _ -> catchUpToLatestSnapshot();
-            case SequencerResponse.Refused(SqlError error) -> throw error.toException();
-            case SequencerResponse.Indeterminate _ -> {
-                RoundResult result = outcomes.resolveAttempt();
-                if (result != null) {
-                    return result;
+        CommitRequest.ReservationRequest reservation = chooseReservation(head != null);
+        while (true) {
+            CommitRequest request = RequestBuilder.build(
+                    workspace,
+                    state.getArrivalTimestamp(),
+                    outcomes.signBoundaries(),
+                    catalogChange == null ? null : catalogChange.catalog(),
+                    reservations.addCatalogTimeout(reservation),
+                    head,
+                    this::needsUpload);
+            state.setPhase(Progress.Phase.COMMITTING);
+            state.countAttempt();
+            long sendNanos = services.platform().getNanos();
+            switch (services.sequencer().sendOnce(request, state.getCancellation())) {
+                case SequencerResponse.Committed committed -> {
+                    return CommittedResults.computeResult(() -> createResult(committed));
                 }
-                workspace.moveTo(refreshSnapshot());
+                case SequencerResponse.Mismatch mismatch ->
+                    catchUp(mismatch, services.platform().getNanos() - sendNanos);
+                case SequencerResponse.CatalogMismatch _ -> {
+                    reservations.recordCatalogMismatch();
+                    // The request keeps its read timestamp, because further DDL could arrive during every catch-up.
+                    workspace.moveTo(refreshSnapshot().withTimestamp(live.getTimestamp()));
+                    // A new catalog version also announces the markers of purged outcomes.
+                    if (outcomes.replayIfRecorded(outcomes.startRead()) instanceof RoundResult recorded) {
+                        return recorded;
+                    }
+                    head = live.findOnlyHint() == null ? null : head;
+                    continue;
+                }
+                case SequencerResponse.Refused(SqlError error) -> throw error.toException();
+                case SequencerResponse.Indeterminate _ -> {
+                    RoundResult result = outcomes.resolveAttempt();
+                    if (result != null) {
+                        return result;
+                    }
+                    workspace.moveTo(refreshSnapshot());
+                }
+                case SequencerResponse.Done _, SequencerResponse.OlderClaims _ ->
+                    throw new IllegalStateException(
+                            "the response to a commit request belongs to another kind of request");
             }
-            case SequencerResponse.Done _, SequencerResponse.OlderClaims _ ->
-                throw new IllegalStateException("the response to a commit request belongs to another kind of request");
+            return null;
         }
-        return null;
     }
 
     /** A mismatch may mean that the sequencer lacks the plan, and a large transaction should not risk one. */
@@ -250,7 +275,7 @@ final class CommitRound {
             services.throttle()
                     .recordSmallCommit(catchUpStartNanos, services.platform().getNanos());
         }
-        if (newCatalog == null) {
+        if (catalogChange == null) {
             services.snapshots()
                     .observeCommit(committed.lastTimestamp(), live.getCatalog().version());
         }
@@ -266,10 +291,13 @@ final class CommitRound {
                 error == null ? 0 : committed.lastTimestamp());
     }
 
+    /** Returns the latest snapshot, and rebases the round's own change onto its catalog. */
     private ClusterSnapshot refreshSnapshot() {
         ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(state.getCancellation());
-        if (newCatalog != null && clusterSnapshot.catalog().version() + 1 != newCatalog.version()) {
-            throw new Workspace.PlanChangedException();
+        if (catalogChange != null) {
+            catalogChange = catalogChange
+                    .rebaseOnto(clusterSnapshot.catalog())
+                    .orElseThrow(Workspace.PlanChangedException::new);
         }
         return clusterSnapshot;
     }

@@ -8,6 +8,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's access to the cluster. Any thread may call any method; those that take a {@link Cancellation} block. */
@@ -37,9 +38,14 @@ public interface Coordinator {
      * @param digest that of the DDL statement, which the outcome of a request id records
      * @return null, with nothing written, if the version of {@code newCatalog} is no longer the next one
      */
+    default @Nullable CommitReport changeCatalog(
+            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
+        return changeCatalog(new CatalogChange(newCatalog, writes, id, digest, _ -> Optional.empty()), cancellation);
+    }
+
+    /** Commits {@code planned}. Returns null, with nothing written, if the step must be repeated on a later catalog. */
     @Nullable
-    CommitReport changeCatalog(
-            Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation);
+    CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation);
 
     OutcomeStore getOutcomes();
 

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.protocol.CommitRequest.ReservationRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the reservations that one round asks for. One that times out delays other commits for no gain, and uses up the
@@ -23,6 +24,9 @@ final class ReservationPolicy {
     /** A large transaction fails after this many consecutive catch-ups that outlast the longest reservation, if one of them had one. */
     private static final int MAX_SLOW_COUNT = 12;
 
+    /** After this many requests with an outdated catalog, the round asks to defer other DDL. */
+    private static final int MAX_UNRESERVED_CATALOG_MISMATCH_COUNT = 2;
+
     private final long ownerId;
 
     /** The shortest call to the sequencer so far, because a deferred one says nothing about the log's latency; or 0. */
@@ -31,6 +35,7 @@ final class ReservationPolicy {
     private int grantedCount;
     private int skippedCount;
     private int slowCount;
+    private int catalogMismatchCount;
     private boolean hasOutlastedReservation;
     private boolean isReserved;
 
@@ -49,10 +54,27 @@ final class ReservationPolicy {
         boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
         // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
         if ((isSmall ? catchUpMicros : neededMicros) > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
-            return new ReservationRequest(ownerId, 0, false);
+            return new ReservationRequest(ownerId, 0, false, 0);
         }
         return new ReservationRequest(
-                ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros, isOverdue);
+                ownerId, (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros, isOverdue, 0);
+    }
+
+    /** Returns {@code terms}, with a reservation of the catalog if DDL keeps preceding the round's requests. */
+    @Nullable
+    ReservationRequest addCatalogTimeout(@Nullable ReservationRequest terms) {
+        int doublingCount = catalogMismatchCount - MAX_UNRESERVED_CATALOG_MISMATCH_COUNT;
+        if (doublingCount < 0) {
+            return terms;
+        }
+        long timeoutMicros = MIN_TIMEOUT_MICROS << Math.min(doublingCount, MAX_GRANTED_COUNT);
+        return terms == null
+                ? new ReservationRequest(ownerId, 0, false, timeoutMicros)
+                : new ReservationRequest(ownerId, terms.timeoutMicros(), terms.evenIfFarBehind(), timeoutMicros);
+    }
+
+    void recordCatalogMismatch() {
+        catalogMismatchCount++;
     }
 
     /** Notes the {@code mismatch} that a call returned after {@code callNanos}. */

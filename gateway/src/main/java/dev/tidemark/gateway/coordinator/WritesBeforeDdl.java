@@ -45,34 +45,42 @@ public final class WritesBeforeDdl {
     }
 
     /**
-     * Commits the writes and, at the next timestamp, {@code step}; or neither.
+     * Commits the writes and, at the next timestamp, the step {@code planned}; or neither.
      *
      * @return a report whose {@code committedStatementCount} leading results are not those of the step; or null, with the
-     *     writes still waiting, if the version of the step's catalog is no longer the next one
+     *     writes still waiting, if the step must be repeated on a later catalog
      * @throws SqlException as {@link Transaction#commit} does
      */
-    public @Nullable CommitReport commitWith(FinalDdlStep step, Cancellation cancellation) {
+    public @Nullable CommitReport commitWith(CatalogChange planned, Cancellation cancellation) {
         state.setCancellation(cancellation);
         ClusterSnapshot latest = services.snapshots().refreshSnapshot(cancellation);
-        if (latest.catalog().version() + 1 != step.catalog().version()) {
+        CatalogChange step = planned.rebaseOnto(latest.catalog()).orElse(null);
+        if (step == null) {
             return null;
         }
         try {
             workspace.moveTo(latest);
         } catch (Workspace.PlanChangedException e) {
+            if (!planned.followsCatalog(latest.catalog())) {
+                // The repeated step checks whether another submission of this request has made that catalog.
+                return null;
+            }
             throw e.toError().toException();
         }
         step.writes().forEach(workspace::add);
         List<Boundary> boundaries = List.of(
                 new Boundary(statementCount, id, false),
                 new Boundary(statementCount + step.writes().size(), step.id(), true));
-        CommitRound.CatalogChange change = new CommitRound.CatalogChange(step.catalog(), step.digest());
         RoundResult result;
         try {
-            result = new CommitRound(services, state, workspace, boundaries, change).run();
+            result = new CommitRound(services, state, workspace, boundaries, step).run();
         } catch (Workspace.PlanChangedException e) {
-            removeStep(e);
-            return null;
+            // The conflicting DDL may be that of another submission of this request.
+            result = new RecordedOutcomes(services, state, workspace, boundaries, step.digest()).replayAfterFailure();
+            if (result == null) {
+                removeStep(e);
+                return null;
+            }
         } finally {
             state.setPhase(Progress.Phase.IDLE);
         }

@@ -16,13 +16,16 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.StatementPlan;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. */
+/** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. Its writes are evaluated again only if that DDL changes their plans. */
 final class DdlExecutor {
     private static final long UNDO_TIMEOUT_MILLIS = 10_000;
 
@@ -33,6 +36,25 @@ final class DdlExecutor {
     private final Consumer<Catalog> accessCheck;
     private final long digest;
     private long rowCount;
+
+    /** Undoes the last step that has committed. */
+    private @Nullable DdlStep undo;
+
+    /** The same for the running step. A rebase replaces it, because the id of a pending table depends on the catalog. */
+    private @Nullable DdlStep nextUndo;
+
+    /** The {@code result} of a step, with the {@code plans} of its writes. {@code catalog} is the one to commit, if any. */
+    private record PlannedStep(
+            DdlStep.Result result, @Nullable Catalog catalog, List<ExecutablePlan> plans) {
+        /** Returns whether the evaluated writes and the notices of this step are also those of {@code other}. */
+        boolean isEquivalent(PlannedStep other) {
+            return (result.catalog() == null) == (other.result.catalog() == null)
+                    && result.notices().equals(other.result.notices())
+                    && plans.size() == other.plans.size()
+                    && IntStream.range(0, plans.size())
+                            .allMatch(index -> plans.get(index).isEquivalent(other.plans.get(index)));
+        }
+    }
 
     /** {@code accessCheck} throws unless the session's user may run the statement under a catalog. */
     DdlExecutor(
@@ -58,37 +80,47 @@ final class DdlExecutor {
 
     void runSteps(DdlCommitter committer) {
         Cancellation cancellation = resources.activity().getCancellation();
-        for (int index = 0; index < ddl.steps().size(); index++) {
+        int index = 0;
+        while (index < ddl.steps().size()) {
             try {
                 if (!runStep(ddl.steps().get(index), index == ddl.steps().size() - 1, committer, cancellation)) {
                     return;
                 }
+                index++;
+            } catch (DdlStep.MissingPendingTableException e) {
+                runUndo(
+                        committer,
+                        detail -> SqlError.of(
+                                        SqlState.SERIALIZATION_FAILURE,
+                                        "could not serialize access due to a concurrent change of the catalog")
+                                .withDetail(detail)
+                                .toException());
+                index = 0;
             } catch (SqlException e) {
                 // After an unknown outcome the statement may be complete, and must then stay so.
-                if (index > 0 && ddl.undo() != null && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-                    runUndo(
-                            ddl.undo(),
-                            committer,
-                            detail -> e.getError().withDetail(detail).toException());
+                if (e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                    runUndo(committer, detail -> e.getError().withDetail(detail).toException());
                 }
                 throw e;
             } catch (ConnectionClosedException e) {
                 // The access check ends the session of a dropped user.
-                if (index > 0 && ddl.undo() != null) {
-                    runUndo(ddl.undo(), committer, _ -> e);
-                }
+                runUndo(committer, _ -> e);
                 throw e;
             }
         }
     }
 
-    /** {@code failureFactory} returns the statement's exception, given the detail of a failure of {@code undo}. */
-    private void runUndo(DdlStep undo, DdlCommitter committer, Function<String, RuntimeException> failureFactory) {
+    /** {@code failureFactory} returns the statement's exception, given the detail of a failure of {@link #undo}. */
+    private void runUndo(DdlCommitter committer, Function<String, RuntimeException> failureFactory) {
+        DdlStep step = undo;
+        if (step == null) {
+            return;
+        }
         Cancellation cancellation = new Cancellation();
         CompletableFuture.delayedExecutor(UNDO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "timeout")));
         try {
-            runStep(undo, false, committer, cancellation);
+            runStep(step, false, committer, cancellation);
         } catch (SqlException e) {
             throw failureFactory.apply("Undoing the earlier steps of the statement failed too: " + e.getMessage());
         }
@@ -98,7 +130,7 @@ final class DdlExecutor {
     private boolean runStep(DdlStep step, boolean last, DdlCommitter committer, Cancellation cancellation) {
         while (true) {
             Catalog catalog = resources.coordinator().refreshCatalog(cancellation);
-            boolean isUndo = step == ddl.undo();
+            boolean isUndo = step == undo;
             if (!isUndo) {
                 accessCheck.accept(catalog);
             }
@@ -107,34 +139,58 @@ final class DdlExecutor {
                 rowCount = recordedCount;
                 return false;
             }
-            DdlStep.Result result =
-                    step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
-            boolean recordsNoChange = result.catalog() == null && !isUndo && committer.hasRequestId();
-            Catalog changed = recordsNoChange ? catalog.withNextVersion() : result.catalog();
-            if (changed != null) {
-                if (ddl.administrative() && !recordsNoChange) {
-                    users.checkAdministratorCanLogIn(changed);
-                }
+            PlannedStep planned = planStep(step, catalog, committer);
+            nextUndo = planned.result().undo();
+            if (planned.catalog() instanceof Catalog changed) {
                 Long writtenCount = committer.commitCatalog(
                         changed,
-                        result.writes().stream()
-                                .map(write -> createWrite(write, changed))
+                        planned.plans().stream()
+                                .map(plan -> new Statement(_ -> plan, context, null))
                                 .toList(),
                         digest,
-                        last || recordsNoChange,
+                        latest -> rebaseStep(step, planned, latest, committer),
+                        last || planned.result().catalog() == null,
                         cancellation);
                 if (writtenCount == null) {
                     continue;
                 }
                 rowCount += writtenCount;
             }
-            result.notices().forEach(notice -> resources.sendNotice(MessageWriter.Severity.NOTICE, notice));
-            return result.catalog() != null;
+            undo = nextUndo;
+            planned.result().notices().forEach(notice -> resources.sendNotice(MessageWriter.Severity.NOTICE, notice));
+            return planned.result().catalog() != null;
         }
     }
 
-    private Statement createWrite(StatementPlan.Write write, Catalog catalog) {
-        ExecutablePlan executable = ExecutablePlan.compile(write, catalog);
-        return new Statement(_ -> executable, context, null);
+    private PlannedStep planStep(DdlStep step, Catalog catalog, DdlCommitter committer) {
+        DdlStep.Result result = step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
+        if (!(result.catalog() instanceof Catalog changed)) {
+            boolean recordsNoChange = step != undo && committer.hasRequestId();
+            return new PlannedStep(result, recordsNoChange ? catalog.withNextVersion() : null, List.of());
+        }
+        if (ddl.administrative()) {
+            users.checkAdministratorCanLogIn(changed);
+        }
+        return new PlannedStep(
+                result,
+                changed,
+                result.writes().stream()
+                        .map(write -> ExecutablePlan.compile(write, changed))
+                        .toList());
+    }
+
+    /** Returns the catalog that {@code step} makes of {@code latest}, if it is equivalent to {@code planned} there. */
+    private Optional<Catalog> rebaseStep(DdlStep step, PlannedStep planned, Catalog latest, DdlCommitter committer) {
+        try {
+            if (step != undo) {
+                accessCheck.accept(latest);
+            }
+            PlannedStep rebased = planStep(step, latest, committer);
+            nextUndo = rebased.result().undo();
+            return planned.isEquivalent(rebased) ? Optional.ofNullable(rebased.catalog()) : Optional.empty();
+        } catch (SqlException | ConnectionClosedException | DdlStep.MissingPendingTableException _) {
+            // The repeated step throws it again, unless another submission of its request has caused it.
+            return Optional.empty();
+        }
     }
 }

@@ -3,8 +3,8 @@ package dev.tidemark.gateway.transaction;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.gateway.coordinator.CatalogChange;
 import dev.tidemark.gateway.coordinator.CommitReport;
-import dev.tidemark.gateway.coordinator.FinalDdlStep;
 import dev.tidemark.gateway.coordinator.OutcomeReplay;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Statement;
@@ -15,6 +15,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the catalog changes of one DDL statement. The blind writes before it commit with the last change, or not at all. */
@@ -77,6 +78,7 @@ public final class DdlCommitter {
     /**
      * Commits {@code catalog} with {@code writes}, and throws the error of one that fails.
      *
+     * @param rebaser see {@link CatalogChange}
      * @param completesStatement whether the change is the last one, which gets the request id and counts as the commit
      * @return the row count of the writes, or null if the step must be repeated, as when another change took the catalog's version first
      */
@@ -84,12 +86,15 @@ public final class DdlCommitter {
             Catalog catalog,
             List<Statement> writes,
             long digest,
+            Function<Catalog, Optional<Catalog>> rebaser,
             boolean completesStatement,
             Cancellation cancellation) {
         if (completesStatement && earlier != null) {
             if (writes.isEmpty() || !earlier.writes().hasUnreadableWrite()) {
                 return commitWithEarlierWrites(
-                        earlier, new FinalDdlStep(catalog, writes, allocateId(requestId), digest), cancellation);
+                        earlier,
+                        new CatalogChange(catalog, writes, allocateId(requestId), digest, rebaser),
+                        cancellation);
             }
             // The statement could not read them, and refusing it would fail every script that loads a table and then
             // constrains it.
@@ -98,7 +103,9 @@ public final class DdlCommitter {
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         TransactionId id = completesStatement ? allocateId(requestId) : runner.allocateInternalTransactionId();
-        CommitReport report = resources.coordinator().changeCatalog(catalog, writes, id, digest, cancellation);
+        CommitReport report = resources
+                .coordinator()
+                .changeCatalog(new CatalogChange(catalog, writes, id, digest, rebaser), cancellation);
         if (report == null) {
             return null;
         }
@@ -110,7 +117,7 @@ public final class DdlCommitter {
     }
 
     private @Nullable Long commitWithEarlierWrites(
-            EarlierWrites waiting, FinalDdlStep step, Cancellation cancellation) {
+            EarlierWrites waiting, CatalogChange step, Cancellation cancellation) {
         CommitReport report = waiting.transaction()
                 .finishCommit(() -> Optional.ofNullable(waiting.writes().commitWith(step, cancellation)))
                 .orElse(null);

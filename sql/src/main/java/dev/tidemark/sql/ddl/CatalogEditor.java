@@ -66,7 +66,7 @@ final class CatalogEditor {
                 && createCatalog(original.version())
                         .withRetiredNames(original.retiredNames())
                         .equals(original);
-        return new DdlStep.Result(isUnchanged ? null : buildCatalog(), writes, List.copyOf(notices));
+        return new DdlStep.Result(isUnchanged ? null : buildCatalog(), writes, List.copyOf(notices), null);
     }
 
     int allocateId() {

@@ -3,14 +3,11 @@ package dev.tidemark.sql.ddl;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A change of the catalog. Each step is applied to the latest catalog and committed, and applied again if the catalog changed meanwhile.
  *
- * @param undo the step to commit if a step other than the first fails
  * @param settings the setting defaults that the statement stores or, if empty, removes, which the session must validate first
  * @param administrative whether only an administrator may run it
  */
-public record DdlPlan(
-        List<DdlStep> steps, @Nullable DdlStep undo, Map<String, Optional<String>> settings, boolean administrative) {}
+public record DdlPlan(List<DdlStep> steps, Map<String, Optional<String>> settings, boolean administrative) {}

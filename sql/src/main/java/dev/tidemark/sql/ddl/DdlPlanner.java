@@ -39,10 +39,7 @@ public final class DdlPlanner {
     public DdlPlan planDefinition(Definition definition) {
         DdlPlan ddl = planSteps(definition);
         return new DdlPlan(
-                ddl.steps().stream().map(DdlPlanner::completeStep).toList(),
-                ddl.undo(),
-                ddl.settings(),
-                ddl.administrative());
+                ddl.steps().stream().map(DdlPlanner::completeStep).toList(), ddl.settings(), ddl.administrative());
     }
 
     /** Adds what every change needs: resolved literals, and the storage of materialized views. */
@@ -55,7 +52,8 @@ public final class DdlPlanner {
                             MaterializedViews.reconcileStorage(
                                     StoredLiterals.resolveLiterals(catalog, result.catalog(), context), context),
                             result.writes(),
-                            result.notices());
+                            result.notices(),
+                            result.undo());
         };
     }
 
@@ -71,21 +69,16 @@ public final class DdlPlanner {
                         List.of(
                                 (catalog, _) -> createTableAs(catalog, create, false),
                                 (catalog, _) -> createTableAs(catalog, create, true)),
-                        createStep((editor, _) -> PendingTables.removeUnused(
-                                editor,
-                                (PendingTables.NEW_TABLE_PREFIX + create.name().name())::equals)),
                         Map.of(),
                         false);
             case Definition.CreateIndex create -> planCreateIndex(create);
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
-                new DdlPlan(
-                        List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), null, Map.of(), false);
+                new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), Map.of(), false);
             case Definition.Administration statement ->
                 new DdlPlan(
                         List.of(createStep(
                                 (editor, _) -> new UserEditor(editor).applyStatement(statement, passwordEncoder))),
-                        null,
                         statement instanceof Definition.SetSettingDefault set
                                 ? Map.of(set.name(), Optional.ofNullable(set.value()))
                                 : Map.of(),
@@ -94,7 +87,7 @@ public final class DdlPlanner {
     }
 
     private DdlPlan planStep(BiConsumer<CatalogEditor, BindContext> change) {
-        return new DdlPlan(List.of(createStep(change)), null, Map.of(), false);
+        return new DdlPlan(List.of(createStep(change)), Map.of(), false);
     }
 
     private DdlStep createStep(BiConsumer<CatalogEditor, BindContext> change) {
@@ -207,7 +200,7 @@ public final class DdlPlanner {
                         ? createStep((editor, _) -> ViewEditor.createIndex(editor, view, create))
                                 .apply(catalog, context)
                         : onTable.steps().getFirst().apply(catalog, context);
-        return new DdlPlan(List.of(step), null, Map.of(), false);
+        return new DdlPlan(List.of(step), Map.of(), false);
     }
 
     private DdlPlan planAlterTable(Definition.AlterTable alter) {
@@ -230,7 +223,7 @@ public final class DdlPlanner {
             }
             return onTable.steps().getFirst().apply(catalog, context);
         });
-        return new DdlPlan(steps, onTable.undo(), Map.of(), false);
+        return new DdlPlan(steps, Map.of(), false);
     }
 
     private static boolean addsKey(Definition.Alteration alteration) {
@@ -244,19 +237,13 @@ public final class DdlPlanner {
         DdlStep lastStep = (catalog, context) ->
                 changeTable(catalog, name, ifExists, table -> change.accept(table, context), true);
         if (!addsKey) {
-            return new DdlPlan(List.of(lastStep), null, Map.of(), false);
+            return new DdlPlan(List.of(lastStep), Map.of(), false);
         }
-        DdlStep undo = createStep((editor, context) -> {
-            if (RelationNames.findTable(context.getCatalog(), name) instanceof TableDefinition table) {
-                PendingTables.removeUnusedKeyTables(editor, table.id());
-            }
-        });
         return new DdlPlan(
                 List.of(
                         (catalog, context) ->
                                 changeTable(catalog, name, ifExists, table -> change.accept(table, context), false),
                         lastStep),
-                undo,
                 Map.of(),
                 false);
     }
@@ -278,7 +265,7 @@ public final class DdlPlanner {
         TableDefinition.UniqueConstraint unique = table.getValidation().findUniqueConstraint(table.getTable());
         if (!isLastStep) {
             return unique == null
-                    ? new DdlStep.Result(new CatalogEditor(catalog).buildCatalog(), List.of(), List.of())
+                    ? new DdlStep.Result(new CatalogEditor(catalog).buildCatalog(), List.of(), List.of(), null)
                     : PendingTables.addOnly(catalog, editor.buildCatalog().getTable(unique.keyTableId()));
         }
         if (unique != null) {

@@ -18,6 +18,18 @@ public interface DdlStep {
      *
      * @param catalog the next version, or null if nothing changes, in which case the remaining steps are skipped
      * @param writes are planned against the new catalog and commit with it. If the command tag is {@code SELECT}, their row count is reported.
+     * @param undo the step to commit if the next one fails
      */
-    record Result(@Nullable Catalog catalog, List<StatementPlan.Write> writes, List<SqlError> notices) {}
+    record Result(
+            @Nullable Catalog catalog,
+            List<StatementPlan.Write> writes,
+            List<SqlError> notices,
+            @Nullable DdlStep undo) {}
+
+    /** The catalog lacks the table that a second step fills, because of concurrent DDL. The statement must start over. */
+    final class MissingPendingTableException extends RuntimeException {
+        MissingPendingTableException() {
+            super("the pending table is missing after a concurrent change of the catalog", null, false, false);
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.sql.ddl;
 
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -29,14 +27,13 @@ final class PendingTables {
         return table;
     }
 
-    /** Removes the tables whose names satisfy {@code isSelected} and that no constraint uses. */
-    static void removeUnused(CatalogEditor catalog, Predicate<String> isSelected) {
+    /** Removes the tables that satisfy {@code isSelected} and are still pending. */
+    private static void removeUnused(CatalogEditor catalog, Predicate<TableDefinition> isSelected) {
         Set<Integer> usedIds = collectUsedIds(catalog);
         catalog.getTables()
                 .values()
-                .removeIf(table -> table.kind() != TableKind.BASE
-                        && isSelected.test(table.name())
-                        && !usedIds.contains(table.id()));
+                .removeIf(table ->
+                        table.kind() != TableKind.BASE && isSelected.test(table) && !usedIds.contains(table.id()));
     }
 
     private static Set<Integer> collectUsedIds(CatalogEditor catalog) {
@@ -47,22 +44,24 @@ final class PendingTables {
     }
 
     static void removeUnusedKeyTables(CatalogEditor catalog, int tableId) {
-        removeUnused(catalog, name -> name.startsWith(TableEditor.KEY_TABLE_PREFIX + tableId + "_"));
+        removeUnused(catalog, table -> table.name().startsWith(TableEditor.KEY_TABLE_PREFIX + tableId + "_"));
     }
 
     /** Returns a first step's result: {@code catalog} with only the table {@code pending} added. It always commits, so that the second step runs. */
     static DdlStep.Result addOnly(Catalog catalog, TableDefinition pending) {
         CatalogEditor editor = new CatalogEditor(catalog);
-        findOrAdd(editor, pending);
-        return new DdlStep.Result(editor.buildCatalog(), List.of(), List.of());
+        int pendingId = findOrAdd(editor, pending).id();
+        return new DdlStep.Result(editor.buildCatalog(), List.of(), List.of(), (latest, _) -> {
+            CatalogEditor undoEditor = new CatalogEditor(latest);
+            removeUnused(undoEditor, table -> table.id() == pendingId);
+            return undoEditor.buildResult(List.of());
+        });
     }
 
-    /** Fails the second step unless {@code catalog} already has the table {@code tableId}. */
+    /** Restarts the statement unless {@code catalog} already has the table {@code tableId}. */
     static void checkPresent(Catalog catalog, int tableId) {
         if (!catalog.tables().containsKey(tableId)) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of the catalog");
+            throw new DdlStep.MissingPendingTableException();
         }
     }
 

@@ -43,12 +43,10 @@ class DdlPlannerTest {
         Catalog original = fixture.getCatalog();
         for (String text : List.of("ALTER TABLE stops ADD UNIQUE (position)", "CREATE TABLE copied AS TABLE stops")) {
             DdlPlan ddl = ((Action.Ddl) fixture.planStatement(text).action()).plan();
-            Catalog pending = ddl.steps()
-                    .getFirst()
-                    .apply(original, StatementContext.EMPTY)
-                    .catalog();
+            DdlStep.Result first = ddl.steps().getFirst().apply(original, StatementContext.EMPTY);
+            Catalog pending = first.catalog();
             assertThat(pending.tables()).hasSize(original.tables().size() + 1);
-            Catalog undone = ddl.undo().apply(pending, StatementContext.EMPTY).catalog();
+            Catalog undone = first.undo().apply(pending, StatementContext.EMPTY).catalog();
             assertThat(undone.tables()).isEqualTo(original.tables());
             assertThatThrownBy(() -> ddl.steps().getLast().apply(undone, StatementContext.EMPTY))
                     .hasMessageContaining("concurrent change");
