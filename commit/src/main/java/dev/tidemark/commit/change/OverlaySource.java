@@ -6,6 +6,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
@@ -17,7 +18,10 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +41,7 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
             return committed.read(spec, timestamp);
         }
         if (spec.reduction() instanceof ReadSpec.Accumulate) {
-            return new AdjustedCursor(committed.read(spec, timestamp), Set.of(), Updates.accumulate(spec, ownUpdates));
+            return addToGroups(committed.read(spec, timestamp), spec, ownUpdates);
         }
         Set<Row> retractedRows = new HashSet<>();
         List<Update> insertions = new ArrayList<>();
@@ -66,8 +70,7 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
             return committed.read(spec, timestamp, shortcut);
         }
         return spec.reduction() instanceof ReadSpec.Accumulate
-                ? new AdjustedCursor(
-                        committed.read(spec, timestamp, shortcut), Set.of(), Updates.accumulate(spec, ownUpdates))
+                ? addToGroups(committed.read(spec, timestamp, shortcut), spec, ownUpdates)
                 : read(spec, timestamp);
     }
 
@@ -120,6 +123,46 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
     @Override
     public boolean isThreadSafe() {
         return committed.isThreadSafe();
+    }
+
+    /**
+     * Adds {@code ownUpdates} to the additive rows of {@code spec}. The groups that they change come last, as sums, so that no operator
+     * evaluates an expression for a row that the transaction has retracted.
+     */
+    private static UpdateCursor addToGroups(UpdateCursor additiveRows, ReadSpec spec, List<Update> ownUpdates) {
+        int keyWidth = ((ReadSpec.Accumulate) Objects.requireNonNull(spec.reduction()))
+                .accumulation()
+                .keys()
+                .size();
+        Map<Row, Row> sums = new LinkedHashMap<>();
+        Updates.accumulate(spec, ownUpdates)
+                .forEach(update -> sums.put(update.row().slice(0, keyWidth), update.row()));
+        Set<Row> changedKeys = new HashSet<>(sums.keySet());
+        UpdateCursor unchangedGroups = Cursors.create(
+                () -> {
+                    List<Update> batch = additiveRows.next();
+                    if (batch == null) {
+                        return null;
+                    }
+                    List<Update> unchanged = new ArrayList<>(batch.size());
+                    for (Update update : batch) {
+                        Row key = update.row().slice(0, keyWidth);
+                        if (changedKeys.contains(key)) {
+                            sums.merge(key, update.row(), (left, right) -> AdditiveRows.add(left, right, keyWidth));
+                        } else {
+                            unchanged.add(update);
+                        }
+                    }
+                    return unchanged;
+                },
+                additiveRows::close);
+        return Cursors.concatenate(List.of(
+                unchangedGroups,
+                Cursors.defer(
+                        Cursors.EMPTY,
+                        () -> Cursors.fromIterator(sums.values().stream()
+                                .map(row -> new Update(row, 1))
+                                .iterator()))));
     }
 
     private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {

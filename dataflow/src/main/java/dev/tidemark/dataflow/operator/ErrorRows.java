@@ -4,8 +4,12 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.sql.expression.DeferredErrors;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,5 +63,30 @@ final class ErrorRows {
         @Nullable Object[] values = new Object[sourceColumns.length];
         Arrays.setAll(values, index -> sourceColumns[index] < 0 ? UNKNOWN : row.get(sourceColumns[index]));
         return create(Row.of(values), error);
+    }
+
+    /** Returns an error row with those values of {@code expressions} that are copies of known columns of {@code row}. */
+    static Row project(Row row, List<Expression> expressions, SqlError error) {
+        return create(
+                Row.of(expressions.stream()
+                        .map(expression -> findKnownValue(row, expression))
+                        .toArray()),
+                error);
+    }
+
+    /** A full join pads one side with NULLs, and merges the keys of both sides with COALESCE. */
+    private static @Nullable Object findKnownValue(Row row, Expression expression) {
+        if (expression instanceof Expression.Coalesce coalesce) {
+            return Expressions.getChildren(coalesce).stream()
+                    .map(operand -> findKnownValue(row, operand))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+        if (expression instanceof Expression.Constant constant && constant.value() == null) {
+            return null;
+        }
+        int column = Expressions.findColumn(expression);
+        return column < 0 ? UNKNOWN : row.get(column);
     }
 }

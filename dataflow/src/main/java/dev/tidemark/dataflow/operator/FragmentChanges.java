@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
@@ -10,6 +11,7 @@ import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSizeLimit;
@@ -18,6 +20,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
@@ -27,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the additive rows that a maintainer adds to one stored copy of a view fragment. Any thread may use it. */
 public final class FragmentChanges {
@@ -36,7 +40,12 @@ public final class FragmentChanges {
     /** The encoding of a value is at most this many times its {@link RowSizeLimit#measureValue size}. */
     private static final int MAX_ENCODING_FACTOR = 32;
 
+    /** {@link #requiresRecomputation} holds for this. */
+    private static final SqlError RETRACTED_ERROR =
+            SqlError.of(SqlState.SNAPSHOT_TOO_OLD, "a row that fails an input of the view's join has changed");
+
     private final ViewFragment fragment;
+    private final Plan plan;
     private final TableDefinition.Index copy;
     private final Node rows;
     private final List<SqlType> rowTypes;
@@ -51,7 +60,7 @@ public final class FragmentChanges {
         this.copy = copy;
         this.rowTypes = fragment.rows().types();
         NodeCompiler compiler = new NodeCompiler(catalog);
-        Plan plan = Optimizer.replan(fragment.rows(), catalog);
+        this.plan = Optimizer.replan(fragment.rows(), catalog);
         LinearPlan linear = LinearPlan.collapse(plan);
         // Replicas would count an error in its group, while readers look for errors in one row.
         this.isAccumulatedByReplicas = linear.source() instanceof Plan.Scan
@@ -111,7 +120,38 @@ public final class FragmentChanges {
         Execution execution = new Execution(environment, true);
         Operator operator = rows.start(execution);
         operator.resume();
-        return accumulate(operator.advance(progress, timestamp), execution);
+        return accumulate(
+                refuseRetractedErrors(operator.advance(progress, timestamp), fragment, rowTypes.size(), execution),
+                execution);
+    }
+
+    /**
+     * Returns {@code changes}, which have {@code width} columns, but requires a recomputation if one retracts an error that the copy may
+     * never have counted. That would cancel the error of a row that still fails.
+     */
+    static UpdateCursor refuseRetractedErrors(
+            UpdateCursor changes, ViewFragment fragment, int width, Execution execution) {
+        return execution.mapUpdates(changes, (update, output) -> {
+            if (update.diff() < 0 && ErrorRows.isError(update.row(), width) && doErrorsDependOnJoinOrder(fragment)) {
+                throw SqlException.createAbort(RETRACTED_ERROR);
+            }
+            output.add(update);
+        });
+    }
+
+    /** A join counts the error of a left row once, and that of a right row once per match. Indexes and a read's keys decide the order. */
+    private static boolean doErrorsDependOnJoinOrder(ViewFragment fragment) {
+        return Plans.containsNode(fragment.rows(), Plan.Join.class::isInstance)
+                && (ViewScanCompiler.canInputFail(fragment.rows())
+                        || Plans.containsNode(fragment.rows(), Plan.ViewScan.class::isInstance));
+    }
+
+    /** Returns whether the copy has errors that another join order than this one may have counted, so that no change would retract them. */
+    public boolean hasErrorsOfAnotherPlan(@Nullable FragmentChanges previous, DataSource source, long timestamp) {
+        return (previous == null || !previous.plan.equals(plan))
+                && doErrorsDependOnJoinOrder(fragment)
+                && StoredErrors.open(source, copy.id(), fragment.keyWidth(), timestamp)
+                        .hasErrors();
     }
 
     /** Returns what brings the copy, whatever it holds at {@code timestamp}, to that timestamp. It needs no history. */
@@ -127,7 +167,18 @@ public final class FragmentChanges {
 
     /** Returns whether {@code keys} repeat no column, and so are about as large as the row that they come from at most. */
     private static boolean fitsTableRow(List<Expression> keys) {
-        return Set.copyOf(keys).size() == keys.size();
+        List<Integer> columns =
+                keys.stream().flatMap(FragmentChanges::listCopiedColumns).toList();
+        return Set.copyOf(columns).size() == columns.size();
+    }
+
+    private static Stream<Integer> listCopiedColumns(Expression value) {
+        if (value instanceof Expression.Column column) {
+            return Stream.of(column.index());
+        }
+        return value.type().equals(SqlType.BOOLEAN)
+                ? Stream.empty()
+                : Expressions.getChildren(value).stream().flatMap(FragmentChanges::listCopiedColumns);
     }
 
     private boolean isStorable(Row row) {

@@ -78,8 +78,7 @@ final class JoinMatcher {
     /** Adds the output for the update {@code left}, whose key is {@code key}. */
     void joinRow(Update left, @Nullable Bytes key, RowIndex right, StatementContext context, List<Update> output) {
         if (leftKeys.isError(left.row())) {
-            int width = leftKeys.rowWidth() + (outputsPairs ? rightKeys.rowWidth() : 0);
-            output.add(new Update(ErrorRows.widen(left.row(), width), left.diff()));
+            output.add(new Update(widenLeftError(left.row()), left.diff()));
             return;
         }
         boolean matched = key != null && joinPairs(left, key, right, context, output) > 0;
@@ -119,6 +118,17 @@ final class JoinMatcher {
         }
         long currentCount = current.getBucket(key).getUnlistedCount();
         return !changes.getEntries().isEmpty() || currentCount == 0 || currentCount == countChange;
+    }
+
+    /** In a left join, the right column of a NULL key is NULL whether or not the row has a match. */
+    private Row widenLeftError(Row errorRow) {
+        @Nullable Object[] values = ErrorRows.widen(errorRow, leftKeys.rowWidth() + (outputsPairs ? rightKeys.rowWidth() : 0)).getValues().clone();
+        for (int index = 0; index < leftKeys.columns().size(); index++) {
+            if (kind == Plan.JoinKind.LEFT && values[leftKeys.columns().get(index)] == null) {
+                values[leftKeys.rowWidth() + rightKeys.columns().get(index)] = null;
+            }
+        }
+        return Row.of(values);
     }
 
     private void addExistenceRow(Row left, long diff, List<Update> output) {

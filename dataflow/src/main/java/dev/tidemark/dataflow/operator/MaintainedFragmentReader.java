@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
@@ -17,13 +16,11 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.sql.catalog.ViewFragment;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -303,30 +300,14 @@ final class MaintainedFragmentReader {
 
     /** Returns the progress timestamp, {@link #ABSENT} before the copy is built, or {@link #FAILED} if it holds errors or is suspended. */
     private long readProgress(Execution execution, long readTimestamp) {
-        UpdateCursor storedErrors = openStoredErrors(execution, readTimestamp);
+        StoredErrors storedErrors =
+                StoredErrors.open(execution.getSource(), copies.getCopy().id(), keyColumns.size(), readTimestamp);
         OptionalLong progress = ViewProgress.readProgress(
                 execution.getSource(), copies.getCopy().id(), readTimestamp);
-        return hasErrors(storedErrors)
+        return storedErrors.hasErrors()
                         || ViewProgress.decodeSuspension(progress).isPresent()
                 ? FAILED
                 : progress.orElse(ABSENT);
-    }
-
-    /** A maintainer counts all errors in the row whose keys are all NULL. */
-    private UpdateCursor openStoredErrors(Execution execution, long readTimestamp) {
-        Bytes key = KeyCodec.encodeRow(Row.of(new Object[keyColumns.size()]));
-        return execution
-                .getSource()
-                .read(
-                        ReadSpec.of(copies.getCopy().id(), new KeyCondition.Equal(keyColumns, Set.of(key))),
-                        readTimestamp);
-    }
-
-    private boolean hasErrors(UpdateCursor additiveRows) {
-        List<SqlError> errors = new ArrayList<>();
-        additiveRows.drain(update ->
-                AdditiveRows.getCount(update.row(), keyColumns.size()).forEachError((error, _) -> errors.add(error)));
-        return !errors.isEmpty();
     }
 
     private @Nullable UpdateCursor tryDefinition(Execution execution, long timestamp) {
@@ -404,8 +385,12 @@ final class MaintainedFragmentReader {
         try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
             Operator operator = resumeNode(definition, metered);
             long sign = Long.signum(timestamp - progress);
-            for (Update update : bufferUpdates(
-                    operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)), metered)) {
+            UpdateCursor changes = FragmentChanges.refuseRetractedErrors(
+                    operator.advance(Math.min(progress, timestamp), Math.max(progress, timestamp)),
+                    fragment,
+                    fragment.getAdditiveWidth(),
+                    metered);
+            for (Update update : bufferUpdates(changes, metered)) {
                 if (ErrorRows.isError(update.row(), fragment.getAdditiveWidth())) {
                     return null;
                 }

@@ -7,7 +7,6 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import java.util.List;
@@ -16,14 +15,13 @@ import java.util.Objects;
 /** Evaluates a list of expressions for each row. */
 final class ProjectNode extends LinearNode {
     private final Evaluator projection;
-    private final int[] sourceColumns;
+    private final List<Expression> expressions;
     private final int inputWidth;
 
     ProjectNode(Node input, List<Expression> expressions, int inputWidth) {
         super(input);
         this.projection = ExpressionCompiler.compile(new Expression.Tuple(expressions, SqlType.RECORD));
-        this.sourceColumns =
-                expressions.stream().mapToInt(Expressions::findColumn).toArray();
+        this.expressions = expressions;
         this.inputWidth = inputWidth;
     }
 
@@ -36,13 +34,13 @@ final class ProjectNode extends LinearNode {
 
     private Row projectRow(Row row, StatementContext context) {
         if (ErrorRows.isError(row, inputWidth)) {
-            return ErrorRows.project(row, sourceColumns, ErrorRows.getError(row));
+            return ErrorRows.project(row, expressions, ErrorRows.getError(row));
         }
         try {
             return (Row) Objects.requireNonNull(projection.evaluate(row, context));
         } catch (SqlException e) {
             e.throwIfAbort();
-            return ErrorRows.project(row, sourceColumns, e.getError());
+            return ErrorRows.project(row, expressions, e.getError());
         }
     }
 }

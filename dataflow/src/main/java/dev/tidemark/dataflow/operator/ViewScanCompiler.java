@@ -126,7 +126,7 @@ final class ViewScanCompiler {
      * Returns whether an expression below the final projection of {@code rows} can fail. How often a join counts such an
      * error depends on its order, so a dataflow could retract an error that the maintainer never counted.
      */
-    private static boolean canInputFail(Plan rows) {
+    static boolean canInputFail(Plan rows) {
         return Plans.canFail(rows instanceof Plan.Project project ? project.input() : rows);
     }
 }

@@ -62,6 +62,10 @@ final class CopyMaintainer implements AutoCloseable {
     private final Counter rowCount;
     private volatile @Nullable HistoryHold hold;
     private @Nullable FragmentChanges changes;
+
+    /** What computed the errors that the copy has, if that is known. */
+    private @Nullable FragmentChanges appliedChanges;
+
     private CatchUpPolicy catchUpPolicy = new CatchUpPolicy();
     private long compiledVersion;
     private boolean needsRebuild;
@@ -164,6 +168,11 @@ final class CopyMaintainer implements AutoCloseable {
     private void applyChanges(ClusterSource source, Catalog catalog, long progress, long latestTimestamp) {
         long stepEnd = catchUpPolicy.chooseStepEnd(progress, latestTimestamp);
         FragmentChanges compiled = compileChanges(catalog);
+        if (compiled != appliedChanges && compiled.hasErrorsOfAnotherPlan(appliedChanges, source, latestTimestamp)) {
+            needsRebuild = true;
+            return;
+        }
+        appliedChanges = compiled;
         Set<Integer> divisibleIds = compiled.getDivisibleTableIds();
         long firstChangeCount = 0;
         boolean isParallel = wasStepLarge && !divisibleIds.isEmpty();
@@ -213,6 +222,7 @@ final class CopyMaintainer implements AutoCloseable {
                 guard,
                 progress,
                 timestamp);
+        appliedChanges = changes;
         needsRebuild = false;
         catchUpPolicy = new CatchUpPolicy();
     }

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,9 +125,8 @@ public final class Subscription implements UpdateCursor {
         plan = Optimizer.replan(request.plan(), catalog);
         compiled = DataflowPlan.compile(plan, catalog);
         frontier = startTimestamp;
-        endTimestamp = Plans.readsTables(plan)
-                ? Objects.requireNonNullElse(request.endTimestamp(), Long.MAX_VALUE)
-                : startTimestamp;
+        endTimestamp = Objects.requireNonNullElse(
+                request.endTimestamp(), Plans.readsTables(plan) ? Long.MAX_VALUE : startTimestamp);
         ClusterSource source =
                 coordinator.openSource(cancellation).withCatalog(catalog).withMemory(memory);
         window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()), memory);
@@ -234,8 +234,14 @@ public final class Subscription implements UpdateCursor {
         hold.moveTo(frontier);
         long latest = coordinator.readLatestTimestamp(cancellation);
         dependencies.checkUnchanged(coordinator.getCatalog());
-        windowTimestamps =
-                window.loadRange(frontier, Math.min(endTimestamp, Math.max(latest, frontier + POLL_INTERVAL_MICROS)));
+        long windowEnd = Math.min(endTimestamp, Math.max(latest, frontier + POLL_INTERVAL_MICROS));
+        if (windowEnd > latest && !Plans.readsTables(plan)) {
+            // No read of a replica would wait for windowEnd.
+            cancellation.await(new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, POLL_INTERVAL_MICROS, TimeUnit.MICROSECONDS));
+            return;
+        }
+        windowTimestamps = window.loadRange(frontier, windowEnd);
         // Changes after the check above may follow DDL that it did not see.
         if (window.hasChanges() && windowTimestamps.getLast() > latest) {
             dependencies.checkUnchanged(coordinator.refreshCatalog(cancellation));

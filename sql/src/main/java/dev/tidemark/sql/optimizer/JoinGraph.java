@@ -50,6 +50,11 @@ final class JoinGraph {
         return Relations.removeDuplicates(predicates);
     }
 
+    /** Returns the computed columns, those that were higher in the tree first. */
+    List<Relation.Extend> getExtensions() {
+        return extensions;
+    }
+
     Relation addComputedColumns(Relation joined) {
         Relation result = joined;
         for (Relation.Extend extension : extensions.reversed()) {

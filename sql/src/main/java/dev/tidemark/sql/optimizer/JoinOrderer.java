@@ -1,6 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +37,14 @@ final class JoinOrderer {
     private final PlanningContext context;
     private final JoinGraph graph;
     private final Optimizer optimizer;
+    private final CatchKeys catchKeys;
     private final EquivalenceClasses equivalences = new EquivalenceClasses();
     private final List<Expression> unplacedPredicates = new ArrayList<>();
     private final Map<Column, List<Expression>> restrictionsByColumn = new LinkedHashMap<>();
     private List<List<Column>> classes = List.of();
 
-    JoinOrderer(PlanningContext context, JoinGraph graph, Optimizer optimizer) {
+    JoinOrderer(PlanningContext context, JoinGraph graph, Optimizer optimizer, CatchKeys catchKeys) {
+        this.catchKeys = catchKeys;
         this.context = context;
         this.graph = graph;
         this.optimizer = optimizer;
@@ -61,8 +65,13 @@ final class JoinOrderer {
                     optimizer.optimizeLeaf(leaves.getFirst().relation(), graph.getPredicates()));
         }
         classifyPredicates();
-        List<Input> inputs = leaves.stream().map(this::optimizeInput).toList();
-        Tree best = inputs.stream()
+        int keyedIndex = Iterables.indexOf(
+                leaves,
+                leaf -> leaf.kind() == JoinKind.INNER && catchKeys.intersects(Relations.getOutputIds(leaf.relation())));
+        List<Expression> predicates = graph.getPredicates();
+        List<Input> inputs =
+                leaves.stream().map(leaf -> optimizeInput(leaf, predicates)).toList();
+        Tree best = (keyedIndex < 0 ? inputs.stream() : Stream.of(inputs.get(keyedIndex)))
                 .map(this::findDriver)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingDouble(input -> input.estimate().getTotal()))
@@ -94,9 +103,10 @@ final class JoinOrderer {
         classes = equivalences.getClasses();
     }
 
-    private Input optimizeInput(JoinGraph.Leaf leaf) {
+    private Input optimizeInput(JoinGraph.Leaf leaf, List<Expression> predicates) {
         BitSet ids = Relations.getOutputIds(leaf.relation());
         List<Expression> conditions = new ArrayList<>(leaf.conditions());
+        catchKeys.traceConditions(leaf.kind() == JoinKind.INNER ? predicates : conditions, ids);
         Relation relation = leaf.kind() == JoinKind.INNER
                 ? optimizer.optimizeLeaf(leaf.relation(), takeInnerPredicates(ids))
                 : optimizer.optimize(leaf.relation(), takeConditions(conditions, ids));

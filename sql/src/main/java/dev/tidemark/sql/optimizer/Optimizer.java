@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Optimizes the relations of one statement. */
 public final class Optimizer {
     private final PlanningContext context;
+    private final CatchKeys catchKeys = new CatchKeys();
 
     public Optimizer(PlanningContext context) {
         this.context = context;
@@ -54,7 +55,9 @@ public final class Optimizer {
 
     /** Returns an optimized relation that is equivalent to {@code relation} filtered by {@code predicates}. */
     Relation optimize(Relation relation, List<Expression> predicates) {
-        return new JoinOrderer(context, new JoinGraph(context, relation, predicates), this).buildRelation();
+        JoinGraph graph = new JoinGraph(context, relation, predicates);
+        graph.getExtensions().forEach(catchKeys::traceOperator);
+        return new JoinOrderer(context, graph, this, catchKeys).buildRelation();
     }
 
     /** As {@link #optimize}, for an operator that a {@link JoinGraph} does not take apart. */
@@ -62,6 +65,7 @@ public final class Optimizer {
         if (predicates.contains(Expressions.FALSE)) {
             return new Relation.Values(Relations.getOutputs(relation), List.of());
         }
+        catchKeys.traceOperator(relation);
         return switch (relation) {
             case Relation.FlatMap flatMap -> {
                 BitSet definedIds = ColumnSets.collectIds(flatMap.columns());

@@ -2,6 +2,7 @@ package dev.tidemark.sql.physical;
 
 import com.google.common.collect.Lists;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.Values;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
@@ -214,6 +215,9 @@ public final class PhysicalPlanner {
     private PhysicalPlan planAggregate(
             Plan.Aggregate aggregate, List<Integer> keyColumns, Supplier<PhysicalPlan> plannedInput) {
         LinearPlan input = LinearPlan.collapse(aggregate.input());
+        if (hasIndexedAmbiguousExtreme(aggregate, input)) {
+            return planRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), keyColumns, false);
+        }
         if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
             return new PhysicalPlan.Aggregate(
                     keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
@@ -233,6 +237,24 @@ public final class PhysicalPlanner {
                 _ -> input.getFilteredSource(),
                 expression -> Expressions.substituteColumns(expression, input.outputs()));
         return new PhysicalPlan.ScanAggregate(createRead(input, mapToInput(overTable, keyColumns)), overTable);
+    }
+
+    /**
+     * Returns whether an index serves a min or max whose equal values can differ, as {@code '1 day'} and {@code '24:00'} do. A materialized
+     * view creates that index and takes its first row, so its definition must choose among such values in the same way.
+     */
+    private boolean hasIndexedAmbiguousExtreme(Plan.Aggregate aggregate, LinearPlan input) {
+        if (!(input.source() instanceof Plan.Scan scan)) {
+            return false;
+        }
+        return ExtremeLookups.listExtremes(aggregate).stream()
+                .map(call -> input.substituteAll(call.arguments()).getFirst())
+                .map(Expressions::findColumn)
+                .filter(column -> Values.canDiffer(scan.types().get(column)))
+                .anyMatch(column -> TableRead.hasIndexForGroups(
+                        catalog.getTable(scan.tableId()),
+                        Lists.transform(input.substituteAll(aggregate.keys()), Expressions::findColumn),
+                        column));
     }
 
     /** Unlike {@link LinearPlan#collapse}, it copies no expression. */

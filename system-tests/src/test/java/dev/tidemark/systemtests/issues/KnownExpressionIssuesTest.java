@@ -2,7 +2,6 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -28,37 +27,13 @@ class KnownExpressionIssuesTest {
     void startNode() throws Exception {
         cluster = TestCluster.start(1);
         client = cluster.connect();
-        executeAll(
-                client,
-                "SET tidemark.pipeline_mode = 'atomic'",
-                "CREATE TABLE docks (id int PRIMARY KEY, name text)",
-                "CREATE TABLE crates (id int PRIMARY KEY, dock_id int, mark text)",
-                "INSERT INTO docks VALUES (1, 'b')",
-                "INSERT INTO crates SELECT n, 1, '2' FROM generate_series(1, 100) n");
+        executeAll(client, "SET tidemark.pipeline_mode = 'atomic'");
     }
 
     @AfterEach
     void stopNode() throws Exception {
         client.close();
         cluster.close();
-    }
-
-    @Test
-    void joinAggregateIgnoresARowThatItsTransactionHasCorrected() throws Exception {
-        executeAll(
-                client,
-                "UPDATE crates SET mark = 'none' WHERE id = 5",
-                "BEGIN",
-                "UPDATE crates SET mark = '2' WHERE id = 5");
-
-        allowFailure(
-                "K90",
-                () -> assertThatCode(() -> assertThat(
-                                        readLong(
-                                                client,
-                                                "SELECT sum(mark::int) FROM crates JOIN docks ON docks.id = dock_id GROUP BY name"))
-                                .isEqualTo(200))
-                        .doesNotThrowAnyException());
     }
 
     @Test

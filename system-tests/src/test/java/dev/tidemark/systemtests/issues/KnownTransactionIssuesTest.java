@@ -116,16 +116,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
         expectFailure("K82", () -> assertSuccess(INCREMENT + " RETURNING trips; COMMIT"));
     }
 
-    @Test
-    void caseGuardsACorrelatedSubqueryWithDistinct() throws Exception {
-        executeAll(other, "INSERT INTO parcels VALUES (8, 1), (12, 2)");
-
-        expectFailure("K84", () -> assertSuccess("""
-                SELECT CASE WHEN trips > 0 THEN
-                    (SELECT count(*) FROM (SELECT DISTINCT p.id / trips FROM parcels p WHERE truck_id = t.id) AS ratios) END
-                FROM trucks t"""));
-    }
-
     private static String formatLoad(int rowCount) {
         return "INSERT INTO parcels SELECT n, 1 FROM generate_series(1, " + rowCount + ") AS n";
     }

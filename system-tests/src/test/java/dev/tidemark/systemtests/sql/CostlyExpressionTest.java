@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.sql;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,5 +103,26 @@ class CostlyExpressionTest {
                     (SELECT string_agg(chr(n), '' ORDER BY n) AS members FROM generate_series(70000, 470000, 2) n) even
                 WHERE (chr(code) ~ ('[' || members || ']')) = (code % 2 = 0)
                     AND (chr(code) ~ ('[^' || left(members, 20000) || ']')) = (code % 2 = 1 OR code >= 110000)""")).isEqualTo(40);
+    }
+
+    @Test
+    void workerStopsEvaluatingTheRowOfACancelledRead() throws Exception {
+        ProcessHandle node = ProcessHandle.of(Objects.requireNonNull(
+                        cluster.describeNodes().getFirst().pid()))
+                .orElseThrow();
+        Supplier<Duration> readCpuTime = () -> node.info().totalCpuDuration().orElseThrow();
+        executeAll(
+                client,
+                "CREATE TABLE notes (id int PRIMARY KEY, body text)",
+                "INSERT INTO notes VALUES (1, repeat('a', 3000000))",
+                "SET statement_timeout = '1s'");
+        assertThatThrownBy(() -> executeAll(client, "SELECT id FROM notes WHERE body ~ '(?:a{1,200}){4}[bc]'"))
+                .hasFieldOrPropertyWithValue("SQLState", "57014");
+        Thread.sleep(Duration.ofSeconds(3));
+
+        Duration startCpuTime = readCpuTime.get();
+        Thread.sleep(Duration.ofSeconds(2));
+        allowFailure(
+                "K74", () -> assertThat(readCpuTime.get().minus(startCpuTime)).isLessThan(Duration.ofSeconds(1)));
     }
 }

@@ -72,6 +72,53 @@ class FailingRowTest extends ThreeNodeFixture {
     }
 
     @Test
+    void joinAggregateIgnoresARowThatItsTransactionHasRetracted() throws SQLException {
+        executeAll(
+                connection, "INSERT INTO parcels VALUES (4, 2, 'none', 1, 1)", "SET tidemark.pipeline_mode = atomic");
+        String join = " FROM parcels p JOIN depots d ON d.id = p.depot_id ";
+
+        for (String write : List.of("UPDATE parcels SET code = '0'", "DELETE FROM parcels")) {
+            executeAll(connection, "BEGIN", write + " WHERE id = 4");
+            assertThat(readLong(connection, "SELECT sum(code::int)" + join + "GROUP BY region ORDER BY 1 LIMIT 1"))
+                    .isEqualTo(7);
+            assertThat(readLong(connection, "SELECT max(code::int)" + join)).isEqualTo(7);
+            assertThat(readLong(connection, "SELECT count(*)" + join + "GROUP BY code::int ORDER BY 1 DESC LIMIT 1"))
+                    .isEqualTo(2);
+            executeAll(connection, "ROLLBACK");
+        }
+    }
+
+    @Test
+    void viewFailsForARowThatAnEarlierJoinOrderDidNotEvaluate() throws Exception {
+        String definition = """
+                SELECT region, count(*) FROM parcels p JOIN depots d ON d.id = p.depot_id
+                WHERE region = 'north' AND quantity = 2 AND code::int > 0 GROUP BY 1""";
+        double rowCount = ViewMetrics.sumCounter(cluster, "tidemark_view_rows_written_total");
+        executeAll(
+                connection,
+                "INSERT INTO parcels VALUES (4, 9, 'none', 1, 2)",
+                "CREATE INDEX depots_region ON depots (region)",
+                "CREATE MATERIALIZED VIEW pair_counts AS " + definition);
+        TestCluster.waitUntil(
+                "the hidden table has its row",
+                () -> ViewMetrics.sumCounter(cluster, "tidemark_view_rows_written_total") > rowCount);
+        executeAll(
+                connection,
+                "DROP INDEX depots_region",
+                "CREATE INDEX ON parcels (quantity)",
+                "UPDATE parcels SET depot_id = 1 WHERE id = 4");
+
+        assertFailure(definition, "22P02");
+        // The first reads correct the hidden table, and the later ones follow its maintenance.
+        for (int round = 0; round < 10; round++) {
+            assertFailure("TABLE pair_counts", "22P02");
+            Thread.sleep(250);
+        }
+        executeAll(connection, "UPDATE parcels SET code = '1' WHERE id = 4");
+        assertThat(readLong(connection, "SELECT count FROM pair_counts")).isEqualTo(2);
+    }
+
+    @Test
     void viewOverAnAggregateOfAJoinFailsWithIt() throws SQLException {
         double rowCount = ViewMetrics.sumCounter(cluster, "tidemark_view_rows_written_total");
         executeAll(connection, """

@@ -77,6 +77,19 @@ class SubscribeTest extends ThreeNodeFixture {
         }
     }
 
+    @Test
+    void queryWithoutATableEndsWithTheProgressOfUpTo() throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            long start = readLatestTimestamp(connection);
+            long end = start + 1_500_000;
+
+            assertThat(listRows(connection, "SUBSCRIBE (SELECT 1) WITH (progress) AS OF " + start + " UP TO " + end)
+                            .getLast())
+                    .startsWith(Long.toString(end));
+            assertThat(readLatestTimestamp(connection)).isGreaterThanOrEqualTo(end);
+        }
+    }
+
     /** Skips progress rows. */
     private static String readChange(ResultSet rows) throws SQLException {
         do {

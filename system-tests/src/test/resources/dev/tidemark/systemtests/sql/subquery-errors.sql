@@ -58,3 +58,11 @@ SELECT count(DISTINCT CASE WHEN rate <> 0 THEN (SELECT random() + 1 / r.rate FRO
 UPDATE rates SET rate = 0 WHERE id = 1
 UPDATE rates SET rate = 4 WHERE id = 3
 TABLE shares
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT count(*) FROM (SELECT DISTINCT amount / rate FROM slots WHERE amount > r.id) shares) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT max(share) FROM (SELECT amount / rate AS share FROM slots WHERE amount > r.id UNION SELECT 1) shares) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT count(*) FROM (SELECT amount / rate FROM slots EXCEPT SELECT 0) shares) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT count(*) FROM slots a FULL JOIN slots b ON a.id = b.id AND a.amount / rate > 1) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT count(*) FROM slots a FULL JOIN (SELECT amount / rate AS share FROM slots) b ON a.id = b.share) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT max(position) FROM (SELECT rank() OVER (ORDER BY amount / rate) AS position FROM slots) ranks) END FROM rates r
+SELECT id, CASE WHEN rate <> 0 THEN (SELECT count(*) FROM (SELECT DISTINCT amount / (rate - 5) FROM slots) shares) END FROM rates r
+SELECT id, CASE WHEN zone > 0 THEN (SELECT count(*) FROM (SELECT amount / coalesce(zone, 0) AS share FROM slots) a FULL JOIN slots b ON b.id = a.share) END FROM rates r
