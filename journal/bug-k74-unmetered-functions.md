@@ -20,6 +20,9 @@ cancellation inside a call. RE2/J parses in quadratic time, and `\w` was transla
 
 `sqrt`, `power` and `trim_scale` of numerics with 131,000 digits took at most 0.4 s, so they stay uninterruptible.
 
-**Still open.** A worker finishes a row of a cancelled read, because reads have no cancellation message.
+Reads have no cancellation message, so a worker continues a row of a cancelled read until the call's timeout of 10 s.
+
+**Planning.** With a timeout of 1 s, 30 natural joins of 1,500 columns took 22 s on 0.3.0; 60 now end within 1.4 s. A report that 180 correlated subqueries ignored a timeout did not repeat.
+Counts, maxima, guarded scalars, EXISTS, IN with LIMIT and the values of an UPDATE, on 5,000 rows, all ended within 1.8 s on both releases.
 
 **Test.** `CostlyFunctionTest` and `CostlyExpressionTest`.

@@ -6,6 +6,11 @@
 
 **Cause.** Grouping read only the storage key. Constant folding evaluated `$raise_error(NULL)`. The clause named a view fragment as a table. An error row on the left of a join matches nothing, so the correlated key that comes from the right stays unknown and `$catch_errors` cannot assign it to a row.
 
-**Fix.** The first three are fixed; the clause covers the view's input tables whole, which keeps such queries working outside BEGIN, where PostgreSQL's 42809 would not. **The CASE guard is open**, and was not attempted. Matching left error rows that have known keys in `JoinMatcher` is the likely fix; it changes the errors that views store.
+**Fix.** The locking clause covers the view's input tables whole, which keeps such queries working outside BEGIN, where PostgreSQL's 42809 would not.
+`CatchKeys` traces the correlated keys down a guarded subquery, and each join starts from the input that has them. Error rows keep the NULL padding and the merged keys of a full join.
 
-**Test.** `select-lists.sql` in `ScriptedStatementTest`, which differs from PostgreSQL without the fix. `LockingClauseTest.secondLockerOfRowAborts`. The open part has an expected failure.
+**Rejected.** Copying a left error row's keys into the right columns of an inner join. A look-up by those columns swaps the inputs, and would count the error differently from a full load.
+
+**Cost.** A join inside a guarded correlated subquery cannot start from another input, even if that is more selective.
+
+**Test.** `select-lists.sql` and `subquery-errors.sql` in `ScriptedStatementTest`, and `LockingClauseTest.secondLockerOfRowAborts`.

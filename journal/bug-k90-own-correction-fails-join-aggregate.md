@@ -4,8 +4,9 @@
 
 **Symptom.** Inside BEGIN, `sum(weight::int)` over a join gets 22P02 for a value that the transaction has replaced. It needs no view, and 0.3.0 has it too.
 
-**Cause.** From reading: the scan yields the committed row, and its retraction arrives in a later batch. `QueryCursor.next` throws for an error that is counted after any batch.
+**Cause.** Workers merge the equal rows below a join into additive rows, and `OverlaySource` appended the transaction's own changes as negative ones. So the
+retracted row was evaluated, as an argument or as a grouping key, and `QueryCursor` reported its error before the retraction arrived.
 
-**Open.** No fix has been attempted.
+**Fix.** `OverlaySource` adds the own changes to the committed rows of their groups, and yields only the sums. That costs one look-up per row of such a read.
 
-**Test.** An expected failure in `KnownExpressionIssuesTest`.
+**Test.** `FailingRowTest.joinAggregateIgnoresARowThatItsTransactionHasRetracted`.

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that a worker serves. They are stateless, so any replica of a partition can take over at any time. */
 public final class WorkerProtocol {
+    /** The timeout of a call of {@link #READ}, after which the worker stops evaluating it. */
+    public static final long READ_TIMEOUT_MILLIS = 10_000;
+
     public static final Endpoint<ReadRequest, ReadResponse> READ =
             Endpoint.of("worker.read", Lane.INTERACTIVE, ReadRequest.class, ReadResponse.class);
 

@@ -122,7 +122,10 @@ final class JoinMatcher {
 
     /** In a left join, the right column of a NULL key is NULL whether or not the row has a match. */
     private Row widenLeftError(Row errorRow) {
-        @Nullable Object[] values = ErrorRows.widen(errorRow, leftKeys.rowWidth() + (outputsPairs ? rightKeys.rowWidth() : 0)).getValues().clone();
+        @Nullable
+        Object[] values = ErrorRows.widen(errorRow, leftKeys.rowWidth() + (outputsPairs ? rightKeys.rowWidth() : 0))
+                .getValues()
+                .clone();
         for (int index = 0; index < leftKeys.columns().size(); index++) {
             if (kind == Plan.JoinKind.LEFT && values[leftKeys.columns().get(index)] == null) {
                 values[leftKeys.rowWidth() + rightKeys.columns().get(index)] = null;

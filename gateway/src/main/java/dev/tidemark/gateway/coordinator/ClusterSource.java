@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads stored tables from the workers, and counts that work. One thread at a time uses each cursor; any thread may read the counts. */
 public final class ClusterSource implements DataSource {
-    private static final long READ_TIMEOUT_MILLIS = 10_000;
     private static final long VALIDATION_TIMEOUT_MILLIS = 600_000;
 
     /** A look-up of more keys than this is treated like a scan. */
@@ -268,7 +267,8 @@ public final class ClusterSource implements DataSource {
                     withTimestamps,
                     table.columns().size(),
                     write.get());
-            return transport.call(worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, READ_TIMEOUT_MILLIS);
+            return transport.call(
+                    worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, WorkerProtocol.READ_TIMEOUT_MILLIS);
         });
     }
 

@@ -1,11 +1,11 @@
 package dev.tidemark.systemtests.sql;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
@@ -116,13 +116,13 @@ class CostlyExpressionTest {
                 "CREATE TABLE notes (id int PRIMARY KEY, body text)",
                 "INSERT INTO notes VALUES (1, repeat('a', 3000000))",
                 "SET statement_timeout = '1s'");
-        assertThatThrownBy(() -> executeAll(client, "SELECT id FROM notes WHERE body ~ '(?:a{1,200}){4}[bc]'"))
+        assertThatThrownBy(() -> executeAll(client, "SELECT id FROM notes WHERE regexp_count(body, 'a.*c|a') = 0"))
                 .hasFieldOrPropertyWithValue("SQLState", "57014");
-        Thread.sleep(Duration.ofSeconds(3));
 
-        Duration startCpuTime = readCpuTime.get();
-        Thread.sleep(Duration.ofSeconds(2));
-        allowFailure(
-                "K74", () -> assertThat(readCpuTime.get().minus(startCpuTime)).isLessThan(Duration.ofSeconds(1)));
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            Duration startCpuTime = readCpuTime.get();
+            Thread.sleep(Duration.ofSeconds(2));
+            assertThat(readCpuTime.get().minus(startCpuTime)).isLessThan(Duration.ofSeconds(1));
+        });
     }
 }

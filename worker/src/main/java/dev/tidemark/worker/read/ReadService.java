@@ -2,6 +2,7 @@ package dev.tidemark.worker.read;
 
 import com.google.common.base.Throwables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -34,6 +35,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,7 +148,8 @@ public final class ReadService implements AutoCloseable {
         Executor pool = request.afterTimestamp() == 0 ? scanPool : lookUpPool;
         runGuarded(response, () -> {
             checkServing(request.partition());
-            runWhenApplied(newestTimestamp, response, () -> enqueueRequest(pool, response, validation));
+            runWhenApplied(
+                    newestTimestamp, response, () -> enqueueRequest(pool, Cancellation::new, response, validation));
         });
         return response;
     }
@@ -166,7 +169,10 @@ public final class ReadService implements AutoCloseable {
                         refuseRequest(response, new WorkerProtocol.Unavailable("a replica has stopped or is corrupt"));
                     }
                 });
-        runWhenApplied(request.chunkTimestamp(), response, () -> enqueueRequest(scanPool, response, preparation));
+        runWhenApplied(
+                request.chunkTimestamp(),
+                response,
+                () -> enqueueRequest(scanPool, Cancellation::new, response, preparation));
         return response;
     }
 
@@ -233,7 +239,7 @@ public final class ReadService implements AutoCloseable {
                         || request.afterTimestamp() != null
                         || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
         if (isLookUp) {
-            enqueueRequest(lookUpPool, response, () -> {
+            enqueueRequest(lookUpPool, startReadTimeout(), response, () -> {
                 queued.runTimeSlice(PAGE_SLICE_NANOS);
                 completeOrRepeatRead(request, queued, response);
             });
@@ -256,7 +262,7 @@ public final class ReadService implements AutoCloseable {
     }
 
     private void enqueueScan(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        enqueueRequest(execution.evaluatesWrite() ? writeScanPool : scanPool, response, () -> {
+        enqueueRequest(execution.evaluatesWrite() ? writeScanPool : scanPool, startReadTimeout(), response, () -> {
             try {
                 responseBudget.awaitCapacity();
             } catch (InterruptedException _) {
@@ -268,15 +274,31 @@ public final class ReadService implements AutoCloseable {
         });
     }
 
+    /** Returns the cancellation of a page, which takes effect once its caller has stopped waiting. */
+    private static Supplier<Cancellation> startReadTimeout() {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(WorkerProtocol.READ_TIMEOUT_MILLIS);
+        return () -> {
+            Cancellation cancellation = new Cancellation();
+            if (System.nanoTime() - deadlineNanos > 0) {
+                cancellation.cancel(SqlError.of(SqlState.INSUFFICIENT_RESOURCES, "the read timed out on this worker"));
+            }
+            return cancellation;
+        };
+    }
+
     /** Under overload, a request that has waited long is refused, because its caller has already tried elsewhere. */
-    private void enqueueRequest(Executor pool, CompletableFuture<WorkerProtocol.ReadResponse> response, Runnable step) {
+    private void enqueueRequest(
+            Executor pool,
+            Supplier<Cancellation> cancellation,
+            CompletableFuture<WorkerProtocol.ReadResponse> response,
+            Runnable step) {
         long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT_NANOS;
         pool.execute(() -> {
             if (System.nanoTime() - deadlineNanos > 0) {
                 refuseRequest(
                         response, new WorkerProtocol.Unavailable("the read timed out in the queue of this worker"));
             } else {
-                try (MemoryContext values = statementMemory.openNonBlockingContext()) {
+                try (MemoryContext values = statementMemory.openContext(cancellation, 0)) {
                     runGuarded(response, () -> values.run(step));
                 }
             }
