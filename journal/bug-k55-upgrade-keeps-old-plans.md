@@ -8,16 +8,16 @@
 **Cause.** The catalog stores a view's plan, and nothing planned its text again.
 
 **Fix.** A view has a `plannerVersion`. A gateway that sees an older one, after a start or a restore, commits one catalog change (`ViewUpgrade`) in which each
-such view has a new plan, and storage with new ids. Until then new connections wait, and the binder refuses the view with 57P03.
+such view has storage with new ids and, [if a fix may affect it](bug-k96-upgrade-refuses-valid-view.md), a new plan. Until then new connections wait, and the binder refuses the view with 57P03.
 
 The text alone does not say what a view means. Tables and columns may have been renamed or added, and the time zone, `'now'` and settings were
 fixed into the plan. `ViewReplanner` hides later columns and relations, tries former names (`FormerNames`) and contexts (`CreationContexts`), and takes the
 candidate whose `PlanTerms` are closest to the stored plan's. If none binds, or two readings are as likely, the view fails its reads with 0A000 and the remedy.
-This is inference: if three or more names were permuted among themselves, a wrong reading can be the closest.
 
 **Open: rounded defaults.** Defaults and checks have no stored text. For `numeric(5,2) DEFAULT 1.234`, release 0.2.0 stored the constant 1.23, and widening
 relabeled it as `numeric`. That catalog equals the one of `numeric DEFAULT 1.23`, so no upgrade can return 1.234 for one and 1.23 for the other, and a refusal would
-break every correct numeric default. Setting the default again repairs it.
+break every correct numeric default. Refusing only a later widening is no safe answer either: a column records no release, and the
+exact `numeric(5,2) DEFAULT 1.23` of any release is stored alike, so it would refuse a statement that 0.3.0 ran correctly. Setting the default again repairs it.
 
 **Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components.
 

@@ -6,6 +6,7 @@ import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.Catalog;
@@ -76,6 +77,7 @@ final class Restoration {
             }
             return createRestoredCatalog(saved, current);
         });
+        CatalogUpgrader.awaitUpgradedCatalog(coordinator, cancellation);
         return backup;
     }
 

@@ -79,6 +79,11 @@ final class GatewayRole implements AutoCloseable {
         return coordinator.isReady();
     }
 
+    /** Returns whether logins wait for the upgrade of views. */
+    boolean isUpgradingViews() {
+        return coordinator.getCatalog().hasOutdatedViews();
+    }
+
     GatewayStatus getStatus() {
         return coordinator.getStatus();
     }

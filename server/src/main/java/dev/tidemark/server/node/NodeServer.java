@@ -245,6 +245,9 @@ final class NodeServer implements AutoCloseable {
         if (logReason != null) {
             return createStatus(State.CATCHING_UP, logReason);
         }
+        if (running != null && running.isUpgradingViews()) {
+            return createStatus(State.CATCHING_UP, "the views of an earlier release are being upgraded");
+        }
         long servingCount = listPartitionStatuses().stream()
                 .filter(status ->
                         status.adjustForLag(controller.getLastTimestamp()).isServing()

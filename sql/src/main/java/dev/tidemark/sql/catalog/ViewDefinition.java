@@ -110,16 +110,22 @@ public record ViewDefinition(
 
     /** Returns the form in which an upgrade keeps a view that it cannot plan, for the reason {@code message}. */
     public ViewDefinition withPlanningError(String message) {
+        return withStorage(new Plan.Values(List.of(), plan.types()), materialized ? List.of() : null)
+                .markUpgraded(message);
+    }
+
+    /** Returns this view with the current planner version, and with {@code message} as its planning error. */
+    public ViewDefinition markUpgraded(@Nullable String message) {
         return new ViewDefinition(
                 id,
                 name,
                 materialized,
                 columnNames,
                 queryText,
-                new Plan.Values(List.of(), plan.types()),
+                plan,
                 dependencyIds,
                 indexes,
-                materialized ? List.of() : null,
+                fragments,
                 resultTable,
                 namedColumns,
                 schemaReferences,

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.ddl;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -17,20 +19,25 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Proposes the names that the tables and columns of a view had when it was created. Its text has those names, and the catalog does
- * not record a RENAME. A proposal maps each renamed object to its former name.
+ * not record a RENAME. A proposal maps each renamed object, and each column that was dropped since, to its former name.
  */
 final class FormerNames {
     /** The position that stands for a table itself. */
     private static final int TABLE = -1;
+
+    private static final int MAX_DROPPED_COLUMN_COUNT = 8;
 
     private final Catalog catalog;
     private final Set<String> textNames;
@@ -38,6 +45,8 @@ final class FormerNames {
 
     /** The tables that the view names and their columns, with those first that were most likely renamed. */
     private final List<StoredColumn> objects = new ArrayList<>();
+
+    private final Set<StoredColumn> droppedColumns = new LinkedHashSet<>();
 
     FormerNames(ViewDefinition view, List<StoredColumn> readColumns, Catalog current) {
         this.textNames = StatementParser.listNames(view.queryText());
@@ -49,6 +58,10 @@ final class FormerNames {
                         .filter(position -> position == TABLE
                                 || !table.columns().get(position).hidden())
                         .forEach(position -> objects.add(new StoredColumn(id, position)));
+                IntStream.range(0, table.columns().size())
+                        .filter(position -> table.columns().get(position).hidden()
+                                && table.columns().get(position).name().startsWith(TableEditor.DROPPED_NAME_PREFIX))
+                        .forEach(position -> droppedColumns.add(new StoredColumn(id, position)));
             }
         }
         objects.sort(Comparator.comparing(this::isInText).thenComparing(object -> !isRead(object)));
@@ -91,15 +104,33 @@ final class FormerNames {
                 return table.withIdentity(name, table.kind());
             }
             List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-            columns.set(object.position(), columns.get(object.position()).withName(name));
+            ColumnDefinition column = columns.get(object.position());
+            columns.set(
+                    object.position(),
+                    column.hidden() ? ColumnDefinition.of(name, column.type()) : column.withName(name));
             return table.withColumns(columns);
         }));
         return new Catalog(
                 catalog.version(), catalog.nextId(), tables, catalog.views(), catalog.users(), catalog.settings());
     }
 
-    /** Returns the proposals in which two tables, or two columns of a table, have exchanged their names. The text may still bind then. */
-    List<Map<StoredColumn, String>> listExchanges() {
+    /** Returns the proposals in which dropped columns still existed. They count in a list of aliases and in the positions of a {@code *}. */
+    List<Map<StoredColumn, String>> listDrops() {
+        List<StoredColumn> columns = List.copyOf(droppedColumns);
+        Stream<Set<StoredColumn>> subsets = columns.size() <= MAX_DROPPED_COLUMN_COUNT
+                ? Sets.powerSet(droppedColumns).stream()
+                : IntStream.rangeClosed(1, columns.size()).mapToObj(count -> Set.copyOf(columns.subList(0, count)));
+        return subsets.<Map<StoredColumn, String>>map(subset -> Maps.toMap(subset, this::getName))
+                .toList();
+    }
+
+    /** Returns whether {@code terms} read a dropped column that the stored plan does not. */
+    boolean readsDroppedColumn(PlanTerms terms) {
+        return terms.listColumns().stream().anyMatch(column -> droppedColumns.contains(column) && !isRead(column));
+    }
+
+    /** Returns the proposals in which two tables, or two columns of a table, have exchanged the names of {@code proposal}. The text may still bind then. */
+    List<Map<StoredColumn, String>> listExchanges(Map<StoredColumn, String> proposal) {
         List<Map<StoredColumn, String>> proposals = new ArrayList<>();
         List<StoredColumn> used = objects.stream()
                 .filter(object -> isInText(object) || isRead(object))
@@ -108,7 +139,11 @@ final class FormerNames {
             StoredColumn second = used.get(index);
             for (StoredColumn first : used.subList(0, index)) {
                 if (isInText(second) && shareNamespace(first, second)) {
-                    proposals.add(Map.of(first, getName(second), second, getName(first)));
+                    proposals.add(Map.of(
+                            first,
+                            proposal.getOrDefault(second, getName(second)),
+                            second,
+                            proposal.getOrDefault(first, getName(first))));
                 }
             }
         }
@@ -132,7 +167,7 @@ final class FormerNames {
                 .filter(object -> proposal.getOrDefault(object, getName(object)).equals(missingName))
                 .toList();
         List<Map<StoredColumn, String>> proposals = new ArrayList<>();
-        for (StoredColumn object : objects) {
+        for (StoredColumn object : Iterables.concat(objects, droppedColumns)) {
             if ((object.position() == TABLE) == isTable
                     && !proposal.containsKey(object)
                     && owners.stream().noneMatch(owner -> shareNamespace(owner, object))) {
@@ -155,18 +190,39 @@ final class FormerNames {
                 .filter(object -> object.position() != TABLE)
                 .forEach(column -> names.put(column, proposal.getOrDefault(column, getName(column))));
         List<Map<StoredColumn, String>> renames = new ArrayList<>();
+        if (!proposal.isEmpty()) {
+            listExchanges(proposal).stream()
+                    .limit(ViewReplanner.MAX_PROPOSAL_COUNT)
+                    .forEach(renames::add);
+        }
         for (List<String> keys : terms.listOwnObjectKeys(storedTerms)) {
             storedTerms.listOwnObjectKeys(terms).stream()
                     .filter(storedKeys -> storedKeys.size() == keys.size())
                     .forEach(storedKeys -> renames.addAll(listKeyRenames(names, keys, storedKeys)));
+        }
+        List<List<StoredColumn>> storedOperands = storedTerms.listOwnOperands(terms);
+        for (List<StoredColumn> columns : terms.listOwnOperands(storedTerms)) {
+            for (List<StoredColumn> storedColumns : storedOperands) {
+                // The names of an operation's columns may have been permuted.
+                if (names.keySet().containsAll(columns)
+                        && Set.copyOf(columns).equals(Set.copyOf(storedColumns))
+                        && !columns.equals(storedColumns)) {
+                    renames.add(Maps.toMap(
+                            storedColumns,
+                            column -> Objects.requireNonNull(names.get(columns.get(storedColumns.indexOf(column))))));
+                }
+            }
         }
         Set<String> formerNames = new TreeSet<>(Sets.union(textNames, Set.copyOf(names.values())));
         Set<StoredColumn> boundColumns = Set.copyOf(terms.listColumns());
         for (StoredColumn column : names.keySet()) {
             if (boundColumns.contains(column)) {
                 renames.add(Map.of(column, "$" + column.tableId() + "_" + column.position()));
-            } else if (isRead(column)) {
-                formerNames.forEach(name -> renames.add(Map.of(column, name)));
+            }
+            if (isRead(column) && !(boundColumns.contains(column) && isInText(column))) {
+                // A wrong binding may still read the column, as a tie-breaker, through a star or in a whole row.
+                (boundColumns.contains(column) ? textNames : formerNames)
+                        .forEach(name -> renames.add(Map.of(column, name)));
             }
         }
         return renames.stream()

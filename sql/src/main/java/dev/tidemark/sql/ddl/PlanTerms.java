@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -13,8 +14,10 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanTerms {
     private static final List<String> OBJECT_FUNCTIONS = List.of("json_build_object", "jsonb_build_object", "json_row");
+    private static final int MAX_OPERAND_COLUMN_COUNT = 32;
 
     private final Set<Object> terms = new HashSet<>();
 
@@ -34,6 +38,9 @@ final class PlanTerms {
 
     /** The constant keys of each JSON object that the plan builds. For a whole row, they are the names of its columns. */
     private final Set<List<String>> objectKeys = new LinkedHashSet<>();
+
+    /** The stored columns below each term that has at most {@link #MAX_OPERAND_COLUMN_COUNT}, in the order of its operands. */
+    private final Map<Object, List<StoredColumn>> columnsByTerm = new LinkedHashMap<>();
 
     /** The column at {@code position} of the table {@code tableId}. */
     record StoredColumn(int tableId, int position) {}
@@ -59,6 +66,13 @@ final class PlanTerms {
     /** Returns the keys of each JSON object that this plan builds and {@code other} does not. */
     Set<List<String>> listOwnObjectKeys(PlanTerms other) {
         return Sets.difference(objectKeys, other.objectKeys);
+    }
+
+    /** Returns the stored columns below each term that this plan has and {@code other} does not. */
+    List<List<StoredColumn>> listOwnOperands(PlanTerms other) {
+        return Maps.filterKeys(columnsByTerm, term -> !other.terms.contains(term)).values().stream()
+                .distinct()
+                .toList();
     }
 
     private Plan addSubplan(Plan plan) {
@@ -186,6 +200,15 @@ final class PlanTerms {
         Object term = hashTerm(operation, operands);
         terms.add(term);
         terms.addAll(operands);
+        List<StoredColumn> columns = operands.stream()
+                .flatMap(operand -> operand instanceof StoredColumn column
+                        ? Stream.of(column)
+                        : columnsByTerm.getOrDefault(operand, List.of()).stream())
+                .distinct()
+                .toList();
+        if (columns.size() <= MAX_OPERAND_COLUMN_COUNT) {
+            columnsByTerm.put(term, columns);
+        }
         return term;
     }
 

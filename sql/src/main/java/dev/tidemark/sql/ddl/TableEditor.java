@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the columns, constraints and indexes of one table, and collects what its existing rows must be checked for. */
 final class TableEditor {
+    static final String DROPPED_NAME_PREFIX = "$dropped_";
+
     static final String KEY_TABLE_PREFIX = "$keys_";
 
     private static final ColumnDefinition ROW_ID =
@@ -261,7 +263,7 @@ final class TableEditor {
         // A running statement may hold old rows with the missing value, which later reads must still equal.
         replaceColumn(
                 position,
-                column -> ColumnDefinition.createHidden("$dropped_" + position, column.type())
+                column -> ColumnDefinition.createHidden(DROPPED_NAME_PREFIX + position, column.type())
                         .withMissingValue(column.missingValue()));
     }
 

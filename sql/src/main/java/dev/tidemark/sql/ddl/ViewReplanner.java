@@ -11,8 +11,13 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayDeque;
@@ -32,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * the catalog lacks. The candidate whose {@link PlanTerms} are closest to those of the stored plan has the right ones.
  */
 final class ViewReplanner {
-    private static final int MAX_PROPOSAL_COUNT = 2_000;
+    static final int MAX_PROPOSAL_COUNT = 2_000;
 
     private final ViewDefinition stored;
     private final Catalog catalog;
@@ -45,8 +50,15 @@ final class ViewReplanner {
     private boolean requiresEqualTerms;
     private @Nullable Binding closestBinding;
 
-    /** The result of binding the text under {@code proposal}, whose {@code terms} differ from the stored ones in {@code differenceCount}. */
-    private record Binding(Map<StoredColumn, String> proposal, PlanTerms terms, int differenceCount) {}
+    /** The result of binding the text under {@code proposal}, with the numbers of its terms and subplans that differ from the stored ones. */
+    private record Binding(
+            Map<StoredColumn, String> proposal, PlanTerms terms, int differenceCount, int subplanDifferenceCount) {
+        boolean isCloserThan(@Nullable Binding other) {
+            return other == null
+                    || differenceCount < other.differenceCount
+                    || (differenceCount == 0 && subplanDifferenceCount < other.subplanDifferenceCount);
+        }
+    }
 
     /**
      * A new form of the view, whose storage has the ids below {@code nextId}.
@@ -80,7 +92,8 @@ final class ViewReplanner {
     /** Throws {@link SqlException} if the text is no longer valid, or if its meaning is in doubt. */
     Candidate replanView() {
         FormerNames names = new FormerNames(stored, storedColumns, catalog);
-        Deque<Map<StoredColumn, String>> proposals = new ArrayDeque<>(names.listExchanges());
+        Deque<Map<StoredColumn, String>> proposals = new ArrayDeque<>(names.listExchanges(Map.of()));
+        names.listDrops().reversed().forEach(proposals::addFirst);
         proposals.addFirst(Map.of());
         Set<Map<StoredColumn, String>> triedProposals = new HashSet<>();
         SqlException firstError = null;
@@ -91,7 +104,7 @@ final class ViewReplanner {
             try {
                 if (triedProposals.add(proposal)) {
                     boolean isFirstBinding = closestBinding == null;
-                    addCandidates(names, proposal, names.takesNameInText(proposal), Integer.MAX_VALUE);
+                    addCandidates(names, proposal, names.takesNameInText(proposal), null);
                     if (isFirstBinding) {
                         // A wrong exchange may come closer than the proposal that leads to the right names.
                         refineClosestBinding(names);
@@ -112,15 +125,15 @@ final class ViewReplanner {
 
     /** A difference that a further rename reduces is no result of a fix. Such a rename is doubtful, so it counts only if no difference remains. */
     private void refineClosestBinding(FormerNames names) {
-        int differenceCount = Integer.MAX_VALUE;
+        Binding refined = null;
         while (closestBinding instanceof Binding closest
-                && closest.differenceCount() > 0
-                && closest.differenceCount() < differenceCount) {
-            differenceCount = closest.differenceCount();
+                && closest.isCloserThan(refined)
+                && candidates.stream().noneMatch(Candidate::isExact)) {
+            refined = closest;
             for (Map<StoredColumn, String> refinement :
                     names.listRefinements(closest.proposal(), closest.terms(), storedTerms)) {
                 try {
-                    addCandidates(names, refinement, true, differenceCount);
+                    addCandidates(names, refinement, true, closest);
                 } catch (SqlException e) {
                     // The text requires the name that this refinement removes.
                     e.throwIfAbort();
@@ -139,11 +152,12 @@ final class ViewReplanner {
             throw createAmbiguityError();
         }
         Candidate best = candidates.getFirst();
-        if (best.isExact() || (best.differenceCount() == 0 && best.hasCurrentNames())) {
+        if (best.isExact()) {
             return best;
         }
         if (candidates.stream().skip(1).anyMatch(other -> isRival(other, best))
-                || ((requiresEqualTerms || best.hasDoubtfulNames()) && best.differenceCount() > 0)
+                || best.hasDoubtfulNames()
+                || (requiresEqualTerms && best.differenceCount() > 0)
                 || !(triedAllProposals || best.hasCurrentNames())) {
             throw createAmbiguityError();
         }
@@ -152,7 +166,9 @@ final class ViewReplanner {
 
     private static boolean isRival(Candidate other, Candidate best) {
         if (other.hasCurrentNames() != best.hasCurrentNames()) {
-            return other.hasCurrentNames() && best.differenceCount() > 0;
+            return other.hasCurrentNames()
+                    ? best.differenceCount() > 0
+                    : other.differenceCount() == 0 && other.subplanDifferenceCount() < best.subplanDifferenceCount();
         }
         if (other.differenceCount() != best.differenceCount()) {
             return false;
@@ -170,9 +186,12 @@ final class ViewReplanner {
                 "the names, the time or the settings with which it was created cannot be inferred from its stored plan");
     }
 
-    /** Adds the candidates of {@code proposal} that differ from the stored plan in fewer than {@code differenceLimit} terms. */
+    /** Adds the candidates of {@code proposal} that are closer to the stored plan than {@code bindingToImprove}. */
     private void addCandidates(
-            FormerNames names, Map<StoredColumn, String> proposal, boolean isDoubtful, int differenceLimit) {
+            FormerNames names,
+            Map<StoredColumn, String> proposal,
+            boolean isDoubtful,
+            @Nullable Binding bindingToImprove) {
         boolean hasCurrentNames = proposal.isEmpty();
         BindContext context = new BindContext(names.createCatalog(proposal), systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
@@ -183,6 +202,12 @@ final class ViewReplanner {
                 stored.materialized(),
                 stored.queryText(),
                 stored.resultTable());
+        if (stored.namedColumns() == null
+                && Plans.containsNode(
+                        stored.plan(),
+                        node -> Plans.listOwnExpressions(node).stream().anyMatch(ViewReplanner::readsTime))) {
+            bound = bound.withStorage(deferTimeLiterals(bound.plan()), null);
+        }
         if (contexts == null) {
             CreationContexts inference = new CreationContexts(stored, bound.plan());
             contexts = inference.listCandidates();
@@ -195,20 +220,40 @@ final class ViewReplanner {
                 view = MaterializedViews.planStorage(view, catalog, nextId::getAndIncrement, creation);
             }
             PlanTerms terms = new PlanTerms(view);
-            int differenceCount = terms.countDifferences(storedTerms);
-            if (closestBinding == null || differenceCount < closestBinding.differenceCount()) {
-                closestBinding = new Binding(proposal, terms, differenceCount);
+            if (names.readsDroppedColumn(terms)) {
+                return;
             }
-            if (differenceCount < differenceLimit && hasStoredColumns(view, terms)) {
+            Binding binding = new Binding(
+                    proposal, terms, terms.countDifferences(storedTerms), terms.countSubplanDifferences(storedTerms));
+            if (binding.isCloserThan(closestBinding)) {
+                closestBinding = binding;
+            }
+            if (binding.isCloserThan(bindingToImprove) && hasStoredColumns(view, terms) && hasStoredReferences(view)) {
                 candidates.add(new Candidate(
                         view,
                         nextId.get(),
                         hasCurrentNames,
                         isDoubtful || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
-                        differenceCount,
-                        terms.countSubplanDifferences(storedTerms)));
+                        binding.differenceCount(),
+                        binding.subplanDifferenceCount()));
             }
         }
+    }
+
+    /** Releases up to 0.2.0 evaluate {@code 'now'} and {@code 'today'} at each read. */
+    private static Plan deferTimeLiterals(Plan plan) {
+        return Plans.mapNode(
+                plan,
+                ViewReplanner::deferTimeLiterals,
+                expression -> Expressions.rewrite(
+                        expression,
+                        node -> Intrinsics.isLiteral(node) && readsTime(node)
+                                ? Expressions.getChildren(node).getFirst()
+                                : node));
+    }
+
+    private static boolean readsTime(Expression expression) {
+        return Expressions.containsNode(expression, Intrinsics.NOW::equals);
     }
 
     /** A {@code *} over a system relation may stand for more columns in this release. */
@@ -237,6 +282,16 @@ final class ViewReplanner {
     private boolean hasStoredColumns(ViewDefinition view, PlanTerms terms) {
         return Sets.difference(Set.copyOf(storedColumns), Set.copyOf(terms.listColumns())).stream()
                 .allMatch(column -> namesColumn(view, column) || mayBeUnnamed(column));
+    }
+
+    /** Release 0.3.0 recorded what the text names. No fix removes any of that, or adds a whole row. */
+    private boolean hasStoredReferences(ViewDefinition view) {
+        return stored.namedColumns() == null
+                || (Objects.equals(stored.schemaReferences(), view.schemaReferences())
+                        && stored.namedColumns().entrySet().stream()
+                                .allMatch(table -> table.getValue().stream()
+                                        .allMatch(position ->
+                                                namesColumn(view, new StoredColumn(table.getKey(), position)))));
     }
 
     /** A plan also reads a key to break ties, and a column that is or was NOT NULL to tell the matches of an outer join. */

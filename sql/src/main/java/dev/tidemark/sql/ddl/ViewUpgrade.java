@@ -1,23 +1,38 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.view.MaterializedViews;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Replaces the {@linkplain ViewDefinition#isOutdated outdated} views of a catalog by new plans of their texts. A materialized view
+ * Upgrades the {@linkplain ViewDefinition#isOutdated outdated} views of a catalog. Only its stored plan says for certain what a view
+ * means, so it keeps that plan unless {@link PlannerFixes} may affect it, or a view that it reads has changed. A materialized view
  * gets storage with new ids, which is built like that of a new view, so no stored row of it is read again.
  */
 public final class ViewUpgrade {
     private final Catalog original;
     private final SystemCatalog systemCatalog;
     private final Map<Integer, ViewDefinition> views;
+    private final Set<Integer> changedViewIds = new HashSet<>();
+
+    /** The replacement of each fragment of the views that have not changed. */
+    private final Map<Integer, Integer> newFragmentIds = new HashMap<>();
+
     private int nextId;
 
     private ViewUpgrade(Catalog original, SystemCatalog systemCatalog) {
@@ -45,21 +60,53 @@ public final class ViewUpgrade {
             return;
         }
         stored.dependencyIds().forEach(this::upgradeView);
+        ViewDefinition view = planView(stored);
+        views.put(id, view);
+        List<Integer> storedIds = listFragmentIds(stored);
+        List<Integer> newIds = listFragmentIds(view);
+        if (view.planningError() != null || storedIds.size() != newIds.size()) {
+            changedViewIds.add(id);
+        } else if (!changedViewIds.contains(id)) {
+            Streams.forEachPair(storedIds.stream(), newIds.stream(), newFragmentIds::put);
+        }
+    }
+
+    private ViewDefinition planView(ViewDefinition stored) {
         try {
+            boolean readsChangedView = !Collections.disjoint(stored.dependencyIds(), changedViewIds);
+            if (!readsChangedView && !PlannerFixes.mayAffectView(stored)) {
+                return MaterializedViews.replaceStorage(stored, buildCatalog(), () -> nextId++, newFragmentIds)
+                        .markUpgraded(null);
+            }
             ViewReplanner.Candidate replanned = new ViewReplanner(stored, buildCatalog(), systemCatalog).replanView();
-            ViewDefinition view = replanned.view();
-            views.put(
-                    id,
-                    view.withIndexes(stored.indexes().stream()
-                            .filter(index -> MaterializedViews.canStoreIndex(view, index))
-                            .toList()));
+            if (readsChangedView || !replanned.isExact()) {
+                changedViewIds.add(stored.id());
+            }
             nextId = replanned.nextId();
+            ViewDefinition view = replanned.view();
+            return view.withIndexes(stored.indexes().stream()
+                    .filter(index -> MaterializedViews.canStoreIndex(view, index))
+                    .toList());
         } catch (SqlException e) {
             e.throwIfAbort();
-            views.put(id, stored.withPlanningError(e.getError().message()));
+            return stored.withPlanningError(e.getError().message());
         } catch (RuntimeException | StackOverflowError e) {
             // One view must not keep all others from being read.
-            views.put(id, stored.withPlanningError(e.toString()));
+            return stored.withPlanningError(e.toString());
         }
+    }
+
+    /** Returns the ids of the fragments of {@code view}, in the order in which its plan reads them. */
+    private static List<Integer> listFragmentIds(ViewDefinition view) {
+        List<Integer> ids = new ArrayList<>();
+        Plans.visitNodes(view.plan(), node -> {
+            if (node instanceof Plan.ViewScan scan) {
+                ids.add(scan.fragmentId());
+            }
+        });
+        ids.retainAll(view.listFragments().stream()
+                .map(fragment -> fragment.table().id())
+                .toList());
+        return ids;
     }
 }

@@ -42,6 +42,15 @@ public final class StatementParser {
                         .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns the number of SELECT, TABLE and VALUES keywords in the first statement of {@code text}. */
+    public static long countQueryBlocks(String text) {
+        return new StatementSplitter(text)
+                .readStatement().stream()
+                        .map(Token::getType)
+                        .filter(Set.of(SqlLexer.SELECT, SqlLexer.TABLE, SqlLexer.VALUES)::contains)
+                        .count();
+    }
+
     /** Parses the definition of a view. */
     public static QueryNode parseQuery(String text) {
         return ((DataStatement.Select) parse(text).getFirst().node()).query();

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.view;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -16,6 +17,7 @@ import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.ExtremeLookups;
@@ -25,6 +27,7 @@ import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,27 @@ final class FragmentPlanner {
         Plans.checkIndependentOfTime(view.plan(), "a materialized view");
         Plan definition = bindSettings(view.plan(), context);
         return !view.resultTable() && KeyJoins.isKeyJoin(definition, catalog) ? definition : splitOutput(definition);
+    }
+
+    /** Returns {@code plan}, a part of the view's stored plan, over new fragments. See {@link MaterializedViews#replaceStorage}. */
+    Plan replaceFragments(Plan plan, Map<Integer, Integer> newFragmentIds) {
+        if (!(plan instanceof Plan.ViewScan scan)) {
+            return Plans.mapInputs(plan, input -> replaceFragments(input, newFragmentIds));
+        }
+        if (newFragmentIds.get(scan.fragmentId()) instanceof Integer newId) {
+            return Optimizer.createViewScan(catalog.getFragment(newId), scan.filter(), catalog);
+        }
+        ViewFragment stored = Iterables.find(
+                view.listFragments(), fragment -> fragment.table().id() == scan.fragmentId());
+        Plan.Project rows = (Plan.Project) stored.rows();
+        return addFragment(
+                replaceFragments(rows.input(), newFragmentIds),
+                stored.layout() == null
+                        ? rows.expressions().subList(0, scan.groupWidth())
+                        : stored.layout().keys(),
+                stored.layout(),
+                scan.types(),
+                !stored.local());
     }
 
     private Plan bindSettings(Plan plan, StatementContext context) {

@@ -98,6 +98,18 @@ public final class MaterializedViews {
         return view.withStorage(plan, planner.getFragments());
     }
 
+    /**
+     * Returns {@code view}, which has been planned before, with new fragments of the same contents.
+     *
+     * @param newFragmentIds for each fragment of another view that it reads, the id of the replacement in {@code catalog}
+     */
+    public static ViewDefinition replaceStorage(
+            ViewDefinition view, Catalog catalog, IntSupplier ids, Map<Integer, Integer> newFragmentIds) {
+        FragmentPlanner planner = new FragmentPlanner(catalog, view, ids);
+        Plan plan = planner.replaceFragments(view.plan(), newFragmentIds);
+        return view.withStorage(plan, view.materialized() ? planner.getFragments() : null);
+    }
+
     /** Returns whether the storage of {@code view} can be ordered as {@code index} is. */
     public static boolean canStoreIndex(ViewDefinition view, TableDefinition.Index index) {
         return !KeyTracer.traceColumns(view.plan(), index.columns()).isEmpty();

@@ -1,7 +1,6 @@
 package dev.tidemark.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -102,6 +101,10 @@ class ViewUpgradeTest {
             SELECT row_to_json(o)::text AS a FROM (TABLE owners) o | owners RENAME rank TO grade, owners RENAME region TO area
             SELECT to_jsonb(o) AS a FROM (TABLE owners) o | owners RENAME rank TO grade, owners RENAME region TO rank
             SELECT to_jsonb(o) AS a FROM (TABLE owners) o | owners RENAME rank TO x, owners RENAME region TO rank, owners RENAME x TO region
+            SELECT concat(price, cost, owner_id) AS a FROM items | items RENAME price TO x, items RENAME cost TO price, items RENAME owner_id TO cost, items RENAME x TO owner_id
+            SELECT (SELECT array_agg(price ORDER BY id DESC) FROM items WHERE owner_id = o.id) AS a FROM owners o | items RENAME id TO code
+            SELECT i.* FROM owners o, LATERAL (SELECT * FROM items WHERE owner_id = o.id AND id > 1) i | items RENAME id TO code
+            SELECT id FROM items cost WHERE cost IS NULL | items RENAME cost TO expense
             """)
     void keepsTheMeaningOfATextThatStillBinds(String definition, String renames) {
         PlannerFixture fixture = createViews(definition);
@@ -115,23 +118,41 @@ class ViewUpgradeTest {
     void assumesNoRenameThatTheStoredPlanDoesNotConfirm() {
         PlannerFixture fixture = createViews("SELECT id FROM items WHERE cost > 0 AND price > 0");
 
-        upgrade(fixture, text -> text.replace(" AND price > 0", ""));
+        upgrade(fixture, text -> requireReplanning(text.replace(" AND price > 0", "")));
 
         assertThat(findView(fixture, "stored").planningError()).contains("cannot be inferred");
     }
 
-    /** Expected to fail: this is the known issue K96, and the outer assertion passes only while it is open. */
-    @Test
-    void keepsAViewAfterARenameAndADroppedIndexIsExpectedToFail() {
-        PlannerFixture fixture = new PlannerFixture().applyDdl(TABLES + """
-                CREATE INDEX by_cost ON items (cost); CREATE INDEX ON items (price);
-                CREATE MATERIALIZED VIEW stored AS SELECT id FROM items WHERE cost = 1 OR price = 5;
-                DROP INDEX by_cost; ALTER TABLE items RENAME cost TO expense""");
+    /** No fix affects these views, and their texts no longer say what they mean. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT id FROM items WHERE cost = 1 OR price = 5 | CREATE INDEX ON items (cost); CREATE INDEX ON items (price); ALTER TABLE items RENAME cost TO expense
+            SELECT id FROM items WHERE sold_at::date > 'today'::date - 7 | ALTER TABLE items DROP cost
+            SELECT id FROM owners WHERE region = 2 * current_setting('app.region')::int | ALTER TABLE owners DROP rank
+            """)
+    void keepsAPlanThatNoFixAffects(String definition, String changes) {
+        assertUpgradeKeepsPlans(createViews(definition).applyDdl(changes), changes, UnaryOperator.identity());
+    }
 
-        upgrade(fixture, UnaryOperator.identity());
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a, c FROM items AS i (a, b, c)",
+                "SELECT a, c FROM (SELECT * FROM items) AS i (a, b, c)",
+                "SELECT id, cost FROM (SELECT id, price, cost FROM items) AS i"
+            })
+    void keepsPositionsAfterADroppedColumn(String definition) {
+        PlannerFixture fixture = createViews(definition);
+        List<String> expected = explainViews(fixture);
+        fixture.setCatalog(markOutdated(fixture.getCatalog(), UnaryOperator.identity()));
+        fixture.applyDdl("ALTER TABLE items DROP price");
 
-        String error = findView(fixture, "stored").planningError();
-        assertThatThrownBy(() -> assertThat(error).isNull()).isInstanceOf(AssertionError.class);
+        for (UnaryOperator<String> textChange :
+                List.<UnaryOperator<String>>of(UnaryOperator.identity(), ViewUpgradeTest::requireReplanning)) {
+            PlannerFixture upgraded = fixture.copy();
+            upgrade(upgraded, textChange);
+            assertThat(explainViews(upgraded)).isEqualTo(expected);
+        }
     }
 
     @Test
@@ -139,7 +160,7 @@ class ViewUpgradeTest {
         PlannerFixture fixture = createViews("SELECT price + 1 AS total FROM items WHERE cost > 0");
         String correctText = "SELECT price + 2 AS total FROM items WHERE cost > 0";
 
-        upgrade(fixture, text -> text.contains("price") ? correctText : text);
+        upgrade(fixture, text -> text.contains("price") ? requireReplanning(correctText) : text);
 
         PlannerFixture expected = createViews(correctText);
         for (String name : List.of("plain", "stored", "dependent")) {
@@ -172,7 +193,9 @@ class ViewUpgradeTest {
         PlannerFixture fixture = createViews("SELECT abs(price) FROM items WHERE cost > 0")
                 .applyDdl("CREATE INDEX ON stored (abs); CREATE VIEW unaffected AS TABLE owners");
 
-        upgrade(fixture, text -> text.replace("abs(", "removed_function("));
+        upgrade(
+                fixture,
+                text -> text.contains("abs(") ? requireReplanning(text.replace("abs(", "removed_function(")) : text);
 
         for (String name : List.of("plain", "stored", "dependent")) {
             assertThat(fixture.describeError("SELECT count(*) FROM " + name))
@@ -189,7 +212,7 @@ class ViewUpgradeTest {
         PlannerFixture fixture =
                 createViews("SELECT id FROM owners WHERE region = 2 * current_setting('app.region')::int");
 
-        upgrade(fixture, UnaryOperator.identity());
+        upgrade(fixture, ViewUpgradeTest::requireReplanning);
 
         assertThat(fixture.describeError("TABLE stored")).contains("cannot be inferred");
         assertThat(fixture.describeError("TABLE plain")).isEqualTo("no error");
@@ -234,8 +257,19 @@ class ViewUpgradeTest {
     }
 
     private static void assertUpgradeKeepsPlans(PlannerFixture fixture, String description) {
+        assertUpgradeKeepsPlans(fixture.copy(), description, UnaryOperator.identity());
+        assertUpgradeKeepsPlans(fixture, description + ", planned again", ViewUpgradeTest::requireReplanning);
+    }
+
+    /** Adds the name of a function that a fix has changed to {@code text}, without changing its plan. */
+    private static String requireReplanning(String text) {
+        return "WITH make_interval AS (SELECT 1) " + text;
+    }
+
+    private static void assertUpgradeKeepsPlans(
+            PlannerFixture fixture, String description, UnaryOperator<String> textChange) {
         List<String> expected = explainViews(fixture);
-        upgrade(fixture, UnaryOperator.identity());
+        upgrade(fixture, textChange);
         assertThat(explainViews(fixture)).as(description).isEqualTo(expected);
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.operations;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
@@ -37,6 +38,31 @@ class UpgradedDefinitionsTest {
         assertThat(queryText(connection, "TABLE seals ORDER BY id")).isEqualTo("1 1 'true', 2 1 'false'");
         assertThat(queryText(connection, "TABLE daily_masses ORDER BY 1")).isEqualTo("2027-03-01 90, 2027-03-02 20");
         assertThat(queryText(connection, "TABLE aisle_columns ORDER BY 1")).isEqualTo("floor integer, id integer");
+    }
+
+    @Test
+    void viewsKeepTheirColumnsAfterDropsAndRenames() throws SQLException {
+        assertThat(queryText(connection, "TABLE widths")).isEqualTo("1 3");
+        assertThat(queryText(connection, "TABLE sorted_widths")).isEqualTo("1 3");
+        assertThat(queryText(connection, "TABLE dimensions")).isEqualTo("345");
+        assertThat(queryText(connection, "TABLE sorted_dimensions")).isEqualTo("345");
+        assertThat(queryText(connection, "TABLE old_racks")).isEqualTo("1");
+        assertThat(queryText(connection, "TABLE sorted_old_racks")).isEqualTo("1");
+    }
+
+    @Test
+    void viewsThatKeepTheirPlansFollowWrites() throws SQLException {
+        assertThat(queryText(connection, "TABLE first_floor_load")).isEqualTo("10 10");
+        queryText(connection, "INSERT INTO pallets VALUES (2, 4, 30) RETURNING id");
+        assertThat(queryText(connection, "TABLE first_floor_load")).isEqualTo("40 30");
+    }
+
+    @Test
+    void viewThatAFixAffectsIsReadableAfterItsNamesWereRotated() throws Exception {
+        expectFailure(
+                "K96",
+                () -> assertThatCode(() -> queryText(connection, "TABLE rack_ranks"))
+                        .doesNotThrowAnyException());
     }
 
     /** Release 0.2.0 stored only the rounded value. */

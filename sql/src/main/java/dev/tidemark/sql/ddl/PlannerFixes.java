@@ -1,0 +1,90 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.DeferredErrors;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Recognizes the views that the release which stored them may have planned wrongly. Each condition errs towards true. */
+final class PlannerFixes {
+    private final ViewDefinition view;
+    private final Set<String> textNames;
+
+    private PlannerFixes(ViewDefinition view) {
+        this.view = view;
+        textNames = StatementParser.listNames(view.queryText());
+    }
+
+    static boolean mayAffectView(ViewDefinition view) {
+        PlannerFixes fixes = new PlannerFixes(view);
+        return !Plans.readsTables(view.plan())
+                || fixes.hasOperator(Plan.SystemScan.class::isInstance)
+                || fixes.mayNeedFixOfRelease4()
+                || (view.namedColumns() == null && fixes.mayNeedFixOfRelease3());
+    }
+
+    /** Covers release 0.4.0. The fix of a function matters because a plan holds its results for constant arguments. */
+    private boolean mayNeedFixOfRelease4() {
+        boolean convertsValues = hasType(TypeKind.BPCHAR)
+                || hasOperator(Plan.Values.class::isInstance)
+                || hasExpression(node -> node instanceof Expression.Call call && Casts.isImplicitCast(call));
+        return hasName("collate|char|character|bpchar|age|make_interval|row")
+                || hasType(TypeKind.NAME)
+                || (hasName("using|natural") && convertsValues)
+                || (hasName("distinct|group") && hasOperator(Plan.FlatMap.class::isInstance))
+                || hasOperator(node -> node instanceof Plan.Join && !Plans.readsTables(node))
+                || hasOperator(node ->
+                        node instanceof Plan.FlatMap call && call.function().equals(DeferredErrors.CATCH_FUNCTION))
+                || hasExpression(PlannerFixes::isFixedExpression);
+    }
+
+    /** Covers release 0.3.0: subqueries, the order of rows, volatile calls, whole rows, and functions. */
+    private boolean mayNeedFixOfRelease3() {
+        return StatementParser.countQueryBlocks(view.queryText()) > 1
+                || hasName("lateral|full|over|order|limit|offset|fetch|array|array_agg|string_agg|regclass|zone")
+                || hasName(".*(json|random|uuid|regexp|timezone).*|to_(char|date|timestamp)|quote_.*|encode|substring")
+                || hasType(TypeKind.BPCHAR)
+                || hasType(TypeKind.JSONB)
+                || hasOperator(node -> node instanceof Plan.FlatMap || node instanceof Plan.Ordinal)
+                || (hasName("distinct") && hasOperator(Plan.TopK.class::isInstance));
+    }
+
+    private static boolean isFixedExpression(Expression node) {
+        return switch (node) {
+            case Expression.IsNull test -> test.operand().type().kind() == TypeKind.RECORD;
+            case Expression.Comparison comparison -> comparison.left().type().kind() == TypeKind.RECORD;
+            case Expression.AnyComparison comparison ->
+                comparison.left().type().isArray() || comparison.left().type().kind() == TypeKind.RECORD;
+            // The argument of count(row) over an outer join.
+            case Expression.Case choice ->
+                choice.conditions().getFirst() instanceof Expression.IsNull
+                        && choice.otherwise().equals(Expressions.TRUE);
+            default -> false;
+        };
+    }
+
+    private boolean hasName(String regularExpression) {
+        return textNames.stream().anyMatch(Pattern.compile(regularExpression).asMatchPredicate());
+    }
+
+    private boolean hasType(TypeKind kind) {
+        return hasExpression(node -> node.type().kind() == kind);
+    }
+
+    private boolean hasOperator(Predicate<Plan> predicate) {
+        return Plans.containsNode(view.plan(), predicate);
+    }
+
+    private boolean hasExpression(Predicate<Expression> predicate) {
+        return hasOperator(node -> Plans.listOwnExpressions(node).stream()
+                .anyMatch(expression -> Expressions.containsNode(expression, predicate)));
+    }
+}
