@@ -2,6 +2,7 @@ package dev.tidemark.core;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +23,12 @@ public final class Row {
     private static final int OBJECT_BYTES = 96;
 
     private static final int VALUE_BYTES = 32;
+    /** Fewer values are kept whatever their size. */
+    private static final int MIN_DISCARDED_VALUE_COUNT = 64;
+
+    /** Values with a shorter average encoding take several times as much heap as the holders of their row count. */
+    private static final int MIN_KEPT_VALUE_BYTES = 16;
+
     private static final int MIN_SEARCHED_TEXT_LENGTH = 4 << 20;
     private static final char MAX_LATIN1_CHARACTER = 0xFF;
 
@@ -30,6 +37,9 @@ public final class Row {
 
     private @Nullable Object @Nullable [] values;
     private @Nullable Bytes encoded;
+
+    /** Replaces {@link #values} for many small decoded values, such as the elements of a {@code text[]}. */
+    private volatile @Nullable WeakReference<@Nullable Object[]> discardableValues;
 
     private Row(@Nullable Object @Nullable [] values, @Nullable Bytes encoded) {
         this.values = values;
@@ -70,9 +80,20 @@ public final class Row {
     public @Nullable Object[] getValues() {
         @Nullable Object[] result = values;
         VarHandle.acquireFence();
+        return result != null ? result : decodeValues();
+    }
+
+    private @Nullable Object[] decodeValues() {
+        WeakReference<@Nullable Object[]> reference = discardableValues;
+        @Nullable Object[] result = reference == null ? null : reference.get();
         if (result == null) {
-            result = ValueCodec.decodeRow(Objects.requireNonNull(encoded).getArray());
-            VALUES.setRelease(this, result);
+            byte[] encoding = Objects.requireNonNull(encoded).getArray();
+            result = ValueCodec.decodeRow(encoding);
+            if (result.length >= MIN_DISCARDED_VALUE_COUNT && encoding.length / result.length < MIN_KEPT_VALUE_BYTES) {
+                discardableValues = new WeakReference<>(result);
+            } else {
+                VALUES.setRelease(this, result);
+            }
         }
         return result;
     }

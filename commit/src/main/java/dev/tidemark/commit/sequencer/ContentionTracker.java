@@ -2,6 +2,7 @@ package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.Arrays;
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Counts conflicts per row, for operators. The sequencer's thread records, and any thread may read. */
 final class ContentionTracker {
     private static final int MAX_KEY_COUNT = 4096;
+
+    /** The limit on the sum of the lengths of the keys. */
+    private static final int MAX_KEY_BYTES = 2 * Limits.MAX_ROW_BYTES;
+
     private static final int REPORTED_KEY_COUNT = 100;
 
     private final Map<Key, Counter> counters = new ConcurrentHashMap<>();
+    private long keyBytes;
 
     private record Key(int tableId, Bytes primaryKey) {}
 
@@ -31,9 +37,10 @@ final class ContentionTracker {
             counter.count().incrementAndGet();
             return;
         }
-        if (counters.size() >= MAX_KEY_COUNT) {
+        while (counters.size() >= MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES) {
             halveCounts();
         }
+        keyBytes += primaryKey.getLength();
         @Nullable Object[] values = new Object[table.primaryKey().size()];
         Arrays.setAll(values, index -> row.get(table.primaryKey().get(index)));
         counters.put(key, new Counter(Row.of(values), new AtomicLong(1)));
@@ -42,6 +49,9 @@ final class ContentionTracker {
     /** Halves every count, so that old conflicts fade. */
     void halveCounts() {
         counters.values().removeIf(counter -> counter.count().updateAndGet(value -> value / 2) == 0);
+        keyBytes = counters.keySet().stream()
+                .mapToLong(key -> key.primaryKey().getLength())
+                .sum();
     }
 
     SequencerProtocol.ContendedKeys getMostContended() {

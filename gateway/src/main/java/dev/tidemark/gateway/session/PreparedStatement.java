@@ -30,7 +30,7 @@ final class PreparedStatement {
     private final int[] declaredOids;
     private final @Nullable Row literalValues;
     private final long planBytes;
-    private final long expansionBytes;
+    private @Nullable Long expansionBytes;
     private @Nullable HashCode textHash;
     private boolean executed;
     private CompiledStatement compiled;
@@ -51,7 +51,6 @@ final class PreparedStatement {
         this.planCache = planCache;
         this.text = text;
         this.planBytes = planBytes;
-        this.expansionBytes = Math.max(0, planCache.takeUnchargedBytes(compiled) - planBytes);
         this.compiled = compiled;
         this.parameterTypes = literalValues == null ? compiled.planned().parameterTypes() : List.of();
         this.declaredOids = declaredOids;
@@ -81,8 +80,11 @@ final class PreparedStatement {
         return OVERHEAD_BYTES + planBytes;
     }
 
-    /** Returns the bytes that views and {@code *} add to the plan, beyond {@link #getRetainedBytes}. */
+    /** Returns the bytes that views and {@code *} add to the plan, beyond {@link #getRetainedBytes}, unless another statement counts them. */
     long getExpansionBytes() {
+        if (expansionBytes == null) {
+            expansionBytes = Math.max(0, planCache.takeUnchargedBytes(compiled) - planBytes);
+        }
         return expansionBytes;
     }
 

@@ -81,6 +81,36 @@ class MemoryBoundsTest extends SingleNodeFixture {
                 .isEqualTo(36);
     }
 
+    /** The decoded elements of all rows exceed the heap, although their encodings have 48 MB. */
+    @Test
+    void retainedRowsDoNotKeepTheirDecodedArrays() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE words (id int PRIMARY KEY, letters text[])",
+                "INSERT INTO words SELECT n, string_to_array(repeat('x', 100000), NULL) FROM generate_series(1, 160) n");
+        String sql = """
+                SELECT count(*) FROM (
+                    SELECT letters FROM (SELECT * FROM words LIMIT 1000) a ORDER BY letters[id], id LIMIT 160) b
+                WHERE letters[1] = 'x'""";
+        assertThat(readLong(connection, sql)).isEqualTo(160);
+    }
+
+    /** A driver parses a text without a name before it prepares it, and both statements share one plan. */
+    @Test
+    void preparedStatementsCountTheirExpandedPlans() throws Exception {
+        String columns =
+                IntStream.range(0, 1_500).mapToObj("c%d int"::formatted).collect(Collectors.joining(", "));
+        executeAll(connection, "CREATE TABLE wide (%s)".formatted(columns));
+        try (WireClient client = WireClient.connect(cluster.getSqlPort(1))) {
+            String transcript = "";
+            for (int index = 0; index < 1_000 && !transcript.contains("E("); index++) {
+                String sql = "SELECT *, c0 + 1 FROM wide t" + index;
+                transcript = client.addParse("", sql).addParse("s" + index, sql).sync();
+            }
+            assertThat(transcript).contains("E(54000)");
+        }
+    }
+
     /** The node reserves twice the announced length of each message, which is most of its pool in all. */
     @Test
     void incompleteMessagesYieldToOtherStatements() throws Exception {
