@@ -1,5 +1,10 @@
 package dev.tidemark.systemtests.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,36 +18,32 @@ import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 
 class DroppedIndexTest extends ThreeNodeFixture {
-    private static final int ROW_COUNT = 300_000;
+    private static final int ROW_COUNT = 100_000;
 
-    /** No replica can continue a scan of the dropped index, so waiting for one would only end in 57P03. */
-    @Test
-    void scanOfADroppedIndexFailsAsAConflictAndSucceedsOnRetry() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"depot_id = 1", "depot_id IN (0, 1)", "depot_id > 0"})
+    void scanOfADroppedIndexReturnsEachRowOfItsSnapshotOnce(String condition) throws SQLException {
         try (Connection writer = cluster.connect();
                 Connection reader = cluster.connect();
                 Statement statement = reader.createStatement()) {
             executeAll(
                     writer,
-                    "CREATE TABLE holds (id int PRIMARY KEY, depot_id int)",
-                    "CREATE INDEX holds_depot ON holds (depot_id)",
-                    "INSERT INTO holds SELECT n, 1 FROM generate_series(1, " + ROW_COUNT + ") AS n");
+                    "DROP TABLE IF EXISTS holds",
+                    "CREATE TABLE holds (id int PRIMARY KEY, depot_id int, rank int, note text)",
+                    "CREATE INDEX holds_depot ON holds (depot_id, rank)",
+                    "INSERT INTO holds SELECT n, least(n % 10 - 1, 1), n * 7919 % 1000, repeat('x', 300)"
+                            + " FROM generate_series(1, " + ROW_COUNT + ") AS n");
+            long expectedCount = readLong(writer, "SELECT count(*) FROM holds WHERE " + condition);
             reader.setAutoCommit(false);
             statement.setFetchSize(1000);
-            try (ResultSet rows = statement.executeQuery("SELECT id FROM holds WHERE depot_id = 1")) {
-                executeAll(writer, "DROP INDEX holds_depot");
-
-                assertThatExceptionOfType(SQLException.class)
-                        .isThrownBy(() -> {
-                            while (rows.next()) {
-                                assertThat(rows.getInt(1)).isPositive();
-                            }
-                        })
-                        .extracting(SQLException::getSQLState)
-                        .isEqualTo("40001");
+            List<Integer> ids = new ArrayList<>();
+            try (ResultSet rows = statement.executeQuery("SELECT id, note FROM holds WHERE " + condition)) {
+                executeAll(writer, "DROP INDEX holds_depot", "DELETE FROM holds WHERE rank < 10");
+                while (rows.next()) {
+                    ids.add(rows.getInt(1));
+                }
             }
-            reader.rollback();
-            assertThat(readLong(reader, "SELECT count(*) FROM holds WHERE depot_id = 1"))
-                    .isEqualTo(ROW_COUNT);
+            assertThat(List.of(ids.size(), Set.copyOf(ids).size())).containsOnly((int) expectedCount);
         }
     }
 }

@@ -12,16 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param position the next key; for a descending scan, the exclusive upper bound of the remaining keys
  * @param rowCount for an ordered scan, the number of rows that it has returned from the current range
  * @param boundaryRow for an ordered scan, the row with which it reached its limit
+ * @param indexRemainder present if the read of a snapshot started on an index
  */
 record PageToken(
         int keyspaceId,
         Bytes position,
         long rowCount,
-        @Nullable Row boundaryRow) {
+        @Nullable Row boundaryRow, @Nullable IndexRemainder indexRemainder) {
     private static final Codec<PageToken> CODEC = Codec.of(PageToken.class);
 
     static PageToken of(int keyspaceId, byte[] position) {
-        return new PageToken(keyspaceId, Bytes.wrap(position), 0, null);
+        return new PageToken(keyspaceId, Bytes.wrap(position), 0, null, null);
+    }
+
+    /** Returns the token that finds the rows of {@link #indexRemainder} in the table {@code tableId}. */
+    PageToken moveToTable(int tableId) {
+        return new PageToken(tableId, Bytes.EMPTY, 0, null, indexRemainder);
     }
 
     static @Nullable PageToken decode(Bytes encoded) {

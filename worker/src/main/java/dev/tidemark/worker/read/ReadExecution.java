@@ -118,11 +118,7 @@ final class ReadExecution {
         }
         Long afterTimestamp = request.afterTimestamp();
         if (afterTimestamp == null) {
-            ReadPath path = selectPath(replica, table, request.timestamp(), token);
-            needsLongSort = isInline
-                    && !path.isPointLookUp()
-                    && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
-            return needsLongSort ? token : new SnapshotReader(table, path, page, trace).read(token);
+            return readSnapshot(replica, table, token);
         }
         if (token == null ? !request.withTimestamps() : token.keyspaceId() != table.getHistoryId()) {
             ReadPath path = selectPath(replica, table, afterTimestamp, token);
@@ -134,14 +130,39 @@ final class ReadExecution {
         return new HistoryReader(table, page, afterTimestamp).read(token);
     }
 
+    private @Nullable PageToken readSnapshot(PartitionReplica replica, StoredTable table, @Nullable PageToken token) {
+        long timestamp = request.timestamp();
+        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, timestamp, token);
+        if (token != null && token.indexRemainder() != null && (path == null || path.source() == table)) {
+            if (trace != null) {
+                // The positions of a trace stand for all selected rows between them.
+                throw createMissingSourceError();
+            }
+            if (token.keyspaceId() != table.getId()) {
+                return readSnapshot(replica, table, token.moveToTable(table.getId()));
+            }
+        }
+        if (path == null) {
+            throw createMissingSourceError();
+        }
+        needsLongSort = isInline
+                && !path.isPointLookUp()
+                && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
+        return needsLongSort ? token : new SnapshotReader(table, path, page, trace).read(token);
+    }
+
     private ReadPath selectPath(
             PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
         ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, request.timestamp(), token);
         if (path == null) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: the index or view that this read started on was dropped or rebuilt");
+            throw createMissingSourceError();
         }
         return path;
+    }
+
+    private static SqlException createMissingSourceError() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access: the index or view that this read started on was dropped or rebuilt");
     }
 }

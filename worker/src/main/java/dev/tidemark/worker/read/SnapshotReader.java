@@ -26,6 +26,9 @@ final class SnapshotReader {
     private long rangeRowCount;
     private @Nullable Row boundaryRow;
 
+    /** Present if this scan of the table continues that of an index. */
+    private @Nullable IndexRemainder indexRemainder;
+
     /** Reads the part {@code remaining} of {@code range}, and returns the position at which the page ended, if it did. */
     private interface RangeReader {
         byte @Nullable [] readRange(KeyRange remaining, KeyRange range);
@@ -62,6 +65,7 @@ final class SnapshotReader {
                     : new KeyRange(token.position(), remainder.upper());
             rangeRowCount = token.rowCount();
             boundaryRow = token.boundaryRow();
+            indexRemainder = path.source() == table ? token.indexRemainder() : null;
         }
         for (KeyRange range : isDescending ? path.ranges().reversed() : path.ranges()) {
             KeyRange remaining = range.intersect(remainder);
@@ -70,7 +74,10 @@ final class SnapshotReader {
             }
             byte[] position = reader.readRange(remaining, range);
             if (position != null) {
-                return new PageToken(path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow);
+                IndexRemainder unvisited = path.source() instanceof SecondaryIndex index
+                        ? new IndexRemainder(index.definition().columns(), Bytes.wrap(position), isDescending)
+                        : indexRemainder;
+                return new PageToken(path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow, unvisited);
             }
             rangeRowCount = 0;
             boundaryRow = null;
@@ -169,7 +176,7 @@ final class SnapshotReader {
         if (order != null && boundaryRow != null && order.isPastBoundary(row, boundaryRow, range)) {
             return false;
         }
-        if (page.selectsRow(row, !path.coversCondition())) {
+        if (page.selectsRow(row, !path.coversCondition()) && (indexRemainder == null || indexRemainder.containsRow(table.getDefinition(), row))) {
             page.addRow(table, row, 1, timestamp);
             if (order != null && isOrdered && ++rangeRowCount == order.limit()) {
                 boundaryRow = row;

@@ -89,8 +89,8 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         long byteCount = 0;
         for (RowChange change : changes) {
             byte[] primaryKey = change.key().getArray();
-            byte[] oldKey = change.oldRow() == null ? null : encodeKey(change.oldRow(), primaryKey, scratch);
-            byte[] newKey = change.newRow() == null ? null : encodeKey(change.newRow(), primaryKey, scratch);
+            byte[] oldKey = change.oldRow() == null ? null : encodeKey(definition.columns(), change.oldRow(), primaryKey, scratch);
+            byte[] newKey = change.newRow() == null ? null : encodeKey(definition.columns(), change.newRow(), primaryKey, scratch);
             if (Arrays.equals(oldKey, newKey)) {
                 continue;
             }
@@ -129,9 +129,10 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         return true;
     }
 
-    private byte[] encodeKey(Row row, byte[] primaryKey, ByteWriter scratch) {
+    /** Returns the key of {@code row} in an index on {@code columns}. */
+    public static byte[] encodeKey(List<Integer> columns, Row row, byte[] primaryKey, ByteWriter scratch) {
         scratch.reset();
-        for (int column : definition.columns()) {
+        for (int column : columns) {
             DerivedKeys.writeValue(scratch, 0, row.get(column));
         }
         scratch.writeRaw(primaryKey, 0, primaryKey.length);

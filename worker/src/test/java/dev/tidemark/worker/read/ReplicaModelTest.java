@@ -183,6 +183,9 @@ class ReplicaModelTest {
             } catch (SqlException refusal) {
                 // Only an index that one replica is still building excuses a refusal.
                 assertThat(pages).isNotEmpty();
+                assertThat(afterTimestamp != null || ReadPathSelector.findStoredAccumulation(spec) != null)
+                        .as("a snapshot read of an index continues on the table")
+                        .isTrue();
                 assertThat(refusal.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
                 pages.add(replicas.get(1 - choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
             }

@@ -1,0 +1,20 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.core.ByteWriter;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.worker.table.SecondaryIndex;
+import java.util.List;
+
+/**
+ * The rows that the scan of an index has yet to visit. A replica that lacks the index finds them by scanning the table.
+ *
+ * @param position the {@link PageToken#position} in the index on {@code columns}
+ */
+record IndexRemainder(List<Integer> columns, Bytes position, boolean isDescending) {
+    boolean containsRow(TableDefinition table, Row row) {
+        byte[] key = SecondaryIndex.encodeKey(columns, row, table.encodePrimaryKey(row).getArray(), new ByteWriter(32));
+        return isDescending == (Bytes.wrap(key).compareTo(position) < 0);
+    }
+}
