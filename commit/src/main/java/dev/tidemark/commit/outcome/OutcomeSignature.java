@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * What tells a resubmission from another transaction under the same request id. The gateway encodes it, and the sequencer
  * copies it into the outcome. It holds no values.
  *
- * @param digests 8 bytes for each output of the outcome, or for a DDL statement as a whole
+ * @param digests 8 bytes for each output of the outcome, or for a DDL statement as a whole. Since 0.4.0, if any output has
+ *     result columns, 8 more bytes for each follow, which hash the names of its columns.
  * @param interaction present if the client received results before the commit
  */
 public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction) {
+    /** Bounds the ordered undone writes of an outcome, and the unordered ones. A resubmission gets TM002 at one beyond this count. */
+    public static final int MAX_UNDONE_WRITE_COUNT = 1_000;
+
     private static final Codec<OutcomeSignature> CODEC = Codec.of(OutcomeSignature.class);
 
     /** {@code submissionId} is a random number that tells this submission from a concurrent one. */
@@ -24,7 +28,7 @@ public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction)
     /**
      * A write that failed or was rolled back to a savepoint.
      *
-     * @param index how many writes preceded it that had not been rolled back
+     * @param index how many writes preceded it that had not been rolled back, or {@link #UNORDERED}
      * @param errorState present if it failed
      */
     public record UndoneWrite(
@@ -32,7 +36,17 @@ public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction)
             long digest,
             long rowCount,
             @Nullable SqlState errorState,
-            @Nullable String constraintName) {}
+            @Nullable String constraintName) {
+        /**
+         * Marks a write that belongs to an earlier block of the request, or whose failure need not recur. It answers only a
+         * statement that matches no other. If it failed, its digest may cover only its user and text.
+         */
+        public static final int UNORDERED = -1;
+
+        public UndoneWrite toUnordered() {
+            return new UndoneWrite(UNORDERED, digest, rowCount, errorState, constraintName);
+        }
+    }
 
     public static OutcomeSignature create(long[] digests, @Nullable Interaction interaction) {
         ByteBuffer buffer = ByteBuffer.allocate(digests.length * Long.BYTES);
@@ -46,6 +60,11 @@ public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction)
     public boolean hasDigest(int index, long digest) {
         return index < digests.getLength() / Long.BYTES
                 && ByteBuffer.wrap(digests.getArray()).getLong(index * Long.BYTES) == digest;
+    }
+
+    /** Returns whether the output at {@code index}, of {@code outputCount}, is known to have other column names than {@code nameHash}. */
+    public boolean hasOtherColumnNames(int index, int outputCount, long nameHash) {
+        return digests.getLength() / Long.BYTES > outputCount && !hasDigest(outputCount + index, nameHash);
     }
 
     public Bytes encode() {

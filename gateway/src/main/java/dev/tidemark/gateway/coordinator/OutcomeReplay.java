@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
@@ -11,6 +13,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class OutcomeReplay {
     private final Outcome outcome;
     private final List<OutcomeSignature.UndoneWrite> undoneWrites;
+
+    /** The unordered ones of {@link #undoneWrites} that have not answered a statement. */
+    private final List<OutcomeSignature.UndoneWrite> unorderedWrites;
+
+    /** The outputs whose statements now have other column names. */
+    private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
 
     /** The index of the next output. */
     private int outputIndex;
@@ -37,6 +46,8 @@ public final class OutcomeReplay {
         undoneWrites = signature == null || signature.interaction() == null
                 ? List.of()
                 : signature.interaction().undoneWrites();
+        unorderedWrites = new ArrayList<>(undoneWrites);
+        unorderedWrites.removeIf(write -> write.index() != OutcomeSignature.UndoneWrite.UNORDERED);
         if (signature == null
                 && outcome.id() instanceof TransactionId.Request
                 && outcome.timestamp() < horizon.expiryTimestamp()) {
@@ -63,6 +74,7 @@ public final class OutcomeReplay {
     /** Compares only the writes that took effect, for a caller that has already answered the others. */
     void skipUndoneWrites() {
         undoneIndex = undoneWrites.size();
+        unorderedWrites.clear();
     }
 
     /**
@@ -89,7 +101,7 @@ public final class OutcomeReplay {
         int index = outputIndex;
         for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
             if (isRecordedAt(index, statement, planned)) {
-                return takeOutput(index);
+                return takeOutput(index, statement);
             }
         }
         if (planned.isQuery()) {
@@ -103,9 +115,33 @@ public final class OutcomeReplay {
             return replayUndoneWrite(undone, planned);
         }
         if (index == outcome.outputs().size() || !isRecordedAt(index, statement, planned)) {
+            return replayUnorderedWrite(statement, planned);
+        }
+        return takeOutput(index, statement);
+    }
+
+    private StatementOutput replayUnorderedWrite(Statement statement, LiveStatement planned) {
+        if (unorderedWrites.isEmpty()) {
             throw createMismatch();
         }
-        return takeOutput(index);
+        long digest = statement.digest().getAsLong();
+        long textDigest = statement.digest().hashText();
+        int index = Iterables.indexOf(unorderedWrites, write -> write.digest() == digest);
+        if (index < 0) {
+            index = Iterables.indexOf(
+                    unorderedWrites, write -> write.errorState() != null && write.digest() == textDigest);
+        }
+        if (index < 0) {
+            throw createMismatch();
+        }
+        OutcomeSignature.UndoneWrite undone = unorderedWrites.remove(index);
+        if (undone.rowCount() > 0 && planned.returnsRows()) {
+            // TM001 would tell the client that the later transactions of its pipeline are committed too.
+            throw OutcomeErrors.createRestSkipped(OutcomeErrors.createResultsUnavailable(
+                            outcome, "the result rows of a block that was rolled back before it are not retained"))
+                    .toException();
+        }
+        return replayUndoneWrite(undone, planned);
     }
 
     private boolean isRecordedAt(int index, Statement statement, LiveStatement planned) {
@@ -115,15 +151,22 @@ public final class OutcomeReplay {
                 : signature.hasDigest(index, statement.digest().getAsLong());
     }
 
-    private StatementOutput takeOutput(int index) {
+    private StatementOutput takeOutput(int index, Statement statement) {
+        StatementOutput output = outcome.outputs().get(index);
+        if (output.rowCount() > 0
+                && outcome.signature() instanceof OutcomeSignature signature
+                && signature.hasOtherColumnNames(
+                        index, outcome.outputs().size(), statement.digest().hashColumnNames())) {
+            renamedOutputs.add(output);
+        }
         answeredIndexes.add(index);
         outputIndex = index + 1;
-        return outcome.outputs().get(index);
+        return output;
     }
 
     /** Returns the result that {@code output}, which {@link #replayStatement} returned, stands for. */
     StatementResult createResult(LiveStatement planned, StatementOutput output) {
-        if (!hasSameColumns(planned, output)) {
+        if (!hasSameColumns(planned, output) || renamedOutputs.contains(output)) {
             return createUnavailable(output, "the definition of its result columns has changed");
         }
         if (planned.returnsRows() && !output.hasAllRows()) {

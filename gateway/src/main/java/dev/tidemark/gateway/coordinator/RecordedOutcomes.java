@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import com.google.common.primitives.Longs;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.StatementOutput;
@@ -16,6 +17,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -180,7 +182,12 @@ final class RecordedOutcomes {
         long[] digests = streamRecordedIndexes(startIndex, boundary)
                 .mapToLong(index -> workspace.getStatement(index).digest().getAsLong())
                 .toArray();
-        return OutcomeSignature.create(digests, state.getSentResults().findInteraction(boundary.id()));
+        long[] nameHashes = streamRecordedIndexes(startIndex, boundary)
+                .mapToLong(index -> workspace.getStatement(index).digest().hashColumnNames())
+                .toArray();
+        return OutcomeSignature.create(
+                Arrays.stream(nameHashes).allMatch(hash -> hash == 0) ? digests : Longs.concat(digests, nameHashes),
+                state.getSentResults().findInteraction(boundary.id()));
     }
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
@@ -286,7 +293,7 @@ final class RecordedOutcomes {
             return false;
         }
         // An outcome holds too little of an undone write to compare its result.
-        boolean differs = sent.hasQueryAfterWrite() || !own.undoneWrites().isEmpty();
+        boolean differs = sent.hasQueryAfterWrite() || sent.hasUndoneWrites();
         Iterator<Map.Entry<Integer, StatementOutput>> recorded =
                 outputs.entrySet().iterator();
         for (SentResults.Write write : sent.getWrites()) {

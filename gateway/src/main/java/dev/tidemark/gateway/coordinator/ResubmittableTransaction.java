@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
@@ -156,6 +157,16 @@ final class ResubmittableTransaction implements Transaction {
             replay.rollBackTo(bufferedWriteCount);
             replayedCount = bufferedWriteCount;
         }
+    }
+
+    @Override
+    public List<OutcomeSignature.UndoneWrite> undoAllWrites() {
+        return sent.undoAllWrites();
+    }
+
+    @Override
+    public void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> writes) {
+        sent.setUnorderedWrites(writes);
     }
 
     @Override

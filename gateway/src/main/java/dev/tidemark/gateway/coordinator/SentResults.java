@@ -5,6 +5,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,9 @@ import org.jspecify.annotations.Nullable;
  * same path, and a concurrent submission that commits first must agree with it. For one thread.
  */
 final class SentResults {
-    /** Bounds the size of an outcome. A resubmission gets TM002 at an undone write beyond this count. */
-    private static final int MAX_UNDONE_WRITE_COUNT = 1_000;
-
     private final List<Write> writes = new ArrayList<>();
     private final List<OutcomeSignature.UndoneWrite> undoneWrites = new ArrayList<>();
+    private List<OutcomeSignature.UndoneWrite> unorderedWrites = List.of();
     private long submissionId;
     private boolean hasQueryAfterWrite;
     private @Nullable TransactionId id;
@@ -39,6 +38,20 @@ final class SentResults {
                 undoneWrites.size(),
                 new OutcomeSignature.UndoneWrite(
                         writes.size(), statement.digest().getAsLong(), 0, error.state(), error.constraintName()));
+    }
+
+    void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> unordered) {
+        unorderedWrites = unordered;
+    }
+
+    boolean hasUndoneWrites() {
+        return !undoneWrites.isEmpty();
+    }
+
+    /** Undoes all writes, and returns them together with those that were undone before. */
+    List<OutcomeSignature.UndoneWrite> undoAllWrites() {
+        rollBackTo(0);
+        return undoneWrites;
     }
 
     void addQuery() {
@@ -67,13 +80,16 @@ final class SentResults {
 
     /** Returns what the outcome of {@code transactionId} records, or null unless results of that transaction were sent. */
     OutcomeSignature.@Nullable Interaction findInteraction(TransactionId transactionId) {
-        return transactionId.equals(id) && !(writes.isEmpty() && undoneWrites.isEmpty())
-                ? new OutcomeSignature.Interaction(submissionId, undoneWrites)
+        return transactionId.equals(id) && !(writes.isEmpty() && undoneWrites.isEmpty() && unorderedWrites.isEmpty())
+                ? new OutcomeSignature.Interaction(
+                        submissionId,
+                        Stream.concat(undoneWrites.stream(), unorderedWrites.stream())
+                                .toList())
                 : null;
     }
 
     private void addUndoneWrite(int index, OutcomeSignature.UndoneWrite write) {
-        if (undoneWrites.size() < MAX_UNDONE_WRITE_COUNT) {
+        if (undoneWrites.size() < OutcomeSignature.MAX_UNDONE_WRITE_COUNT) {
             undoneWrites.add(index, write);
         }
     }

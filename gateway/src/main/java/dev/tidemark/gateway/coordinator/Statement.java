@@ -7,7 +7,6 @@ import dev.tidemark.sql.expression.StatementContext;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
- * @param digest returns a hash of the user, the text and the parameter values. It skips any {@code input} that is unread.
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
@@ -27,7 +25,23 @@ public record Statement(
         StatementContext context,
         @Nullable UpdateCursor input,
         boolean hidesRowCount,
-        LongSupplier digest) {
+        Digest digest) {
+    /** What identifies a statement in the outcome of its request id. */
+    public interface Digest {
+        /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
+        long getAsLong();
+
+        /** Returns a hash of only the user and the text. */
+        default long hashText() {
+            return getAsLong();
+        }
+
+        /** Returns a hash of the names of the result columns in the last plan, or 0 if there are none. */
+        default long hashColumnNames() {
+            return 0;
+        }
+    }
+
     /** Creates a statement of the system, which no client resubmits. */
     public Statement(
             Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
@@ -72,6 +73,14 @@ public interface Transaction extends AutoCloseable {
 
     /** Discards all but the first {@code bufferedStatementCount} buffered writes. */
     void rollBackTo(int bufferedStatementCount);
+
+    /** Returns every write that {@link #bufferWrite} has evaluated, as undone. The transaction must not commit afterwards. */
+    default List<OutcomeSignature.UndoneWrite> undoAllWrites() {
+        return List.of();
+    }
+
+    /** Makes the outcome of the first transaction that commits list {@code writes}, which are unordered. */
+    default void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> writes) {}
 
     /** Returns what the transaction is doing. Any thread may call this method. */
     Progress getProgress();

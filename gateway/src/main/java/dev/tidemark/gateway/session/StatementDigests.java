@@ -6,7 +6,11 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.statement.Action;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +32,36 @@ final class StatementDigests {
         return Hashing.sha256().hashString(text, StandardCharsets.UTF_8);
     }
 
+    /** Returns the digests of the statement of {@code portal}, with the data {@code input} if it is a COPY. */
+    static Statement.Digest createDigest(Login login, Portal portal, @Nullable CopyInput input) {
+        return new Statement.Digest() {
+            @Override
+            public long getAsLong() {
+                return computeDigest(login, portal, input == null ? null : input.getDataHash());
+            }
+
+            @Override
+            public long hashText() {
+                return computeTextDigest(login, portal.getStatement().getTextHash());
+            }
+
+            @Override
+            public long hashColumnNames() {
+                return hashNames(
+                        portal.getPlan().getAction() instanceof Action.CopyOut copy
+                                ? copy.columns()
+                                : portal.getPlan().planned().columns());
+            }
+        };
+    }
+
+    static long computeTextDigest(Login login, HashCode textHash) {
+        return hashBytes(writeUserAndText(login, textHash));
+    }
+
     /** {@code dataHash} is that of the data of a COPY. */
     static long computeDigest(Login login, Portal portal, @Nullable HashCode dataHash) {
-        ByteWriter writer = new ByteWriter(128);
-        writer.writeString(login.userName());
-        writer.writeSigned(login.userId());
-        writer.writeBytes(portal.getStatement().getTextHash().asBytes());
+        ByteWriter writer = writeUserAndText(login, portal.getStatement().getTextHash());
         for (int index = 0; index < portal.getStatement().getParameterTypes().size(); index++) {
             writeParameter(
                     writer,
@@ -43,6 +71,27 @@ final class StatementDigests {
         if (dataHash != null) {
             writer.writeBytes(dataHash.asBytes());
         }
+        return hashBytes(writer);
+    }
+
+    private static long hashNames(@Nullable List<ResultColumn> columns) {
+        if (columns == null) {
+            return 0;
+        }
+        ByteWriter writer = new ByteWriter(128);
+        columns.forEach(column -> writer.writeString(column.name()));
+        return hashBytes(writer);
+    }
+
+    private static ByteWriter writeUserAndText(Login login, HashCode textHash) {
+        ByteWriter writer = new ByteWriter(128);
+        writer.writeString(login.userName());
+        writer.writeSigned(login.userId());
+        writer.writeBytes(textHash.asBytes());
+        return writer;
+    }
+
+    private static long hashBytes(ByteWriter writer) {
         return Hashing.sha256()
                 .hashBytes(writer.getArray(), 0, writer.getLength())
                 .asLong();

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
@@ -186,6 +187,14 @@ final class OpenTransaction {
     void rollBackTo(int retainedCount) {
         transaction.rollBackTo(retainedCount);
         bufferedCount = retainedCount;
+    }
+
+    List<OutcomeSignature.UndoneWrite> undoAllWrites() {
+        return transaction.undoAllWrites();
+    }
+
+    void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> writes) {
+        transaction.setUnorderedWrites(writes);
     }
 
     CommitReport commit(List<Step> steps, TransactionId lastId) {

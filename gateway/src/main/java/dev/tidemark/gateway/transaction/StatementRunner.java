@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
@@ -28,6 +29,7 @@ final class StatementRunner {
     private final StatementQueue queue;
     private final PipelineHistory history;
     private final DeferredError deferredError;
+    private final UnorderedWrites unorderedWrites;
     private @Nullable OpenTransaction transaction;
     /** The last transaction in which a buffered write turned out to be committed, without its results. */
     private @Nullable OpenTransaction unansweredTransaction;
@@ -47,7 +49,12 @@ final class StatementRunner {
     }
 
     StatementRunner(
-            SessionResources resources, StatementQueue queue, PipelineHistory history, DeferredError deferredError) {
+            SessionResources resources,
+            StatementQueue queue,
+            PipelineHistory history,
+            DeferredError deferredError,
+            UnorderedWrites unorderedWrites) {
+        this.unorderedWrites = unorderedWrites;
         this.deferredError = deferredError;
         this.resources = resources;
         this.queue = queue;
@@ -112,22 +119,13 @@ final class StatementRunner {
         }
         queue.answerPrefix(statements.size(), index -> {
             QueuedStatement queued = statements.get(index);
-            if (index == 0 && statements.size() > 1 && queue.hasWrites()) {
-                getTransaction()
-                        .prefetchKeys(Lists.transform(
-                                statements, statement -> statement.parts().getFirst()));
+            StatementResult result;
+            try {
+                result = evaluateQueued(statements, index);
+            } catch (SqlException e) {
+                recordTransientFailure(queued, e.getError());
+                throw e;
             }
-            if (queued.locking() != null) {
-                getTransaction().lockRows(queued.locking());
-            }
-            // A TRUNCATE has one part for each table, and no result but its tag.
-            for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
-                getTransaction().bufferWrite(part, 0).rows().close();
-            }
-            Statement statement = queued.parts().getLast();
-            StatementResult result = queued.kind() == StatementKind.QUERY
-                    ? runQuery(statement)
-                    : getTransaction().bufferWrite(statement, queued.getBufferedBytes());
             if (result.unavailableError() != null) {
                 unansweredTransaction = transaction;
                 deferredError.start(result.unavailableError());
@@ -136,11 +134,47 @@ final class StatementRunner {
         });
     }
 
+    private StatementResult evaluateQueued(List<QueuedStatement> statements, int index) {
+        QueuedStatement queued = statements.get(index);
+        if (index == 0 && statements.size() > 1 && queue.hasWrites()) {
+            getTransaction()
+                    .prefetchKeys(Lists.transform(
+                            statements, statement -> statement.parts().getFirst()));
+        }
+        if (queued.locking() != null) {
+            getTransaction().lockRows(queued.locking());
+        }
+        // A TRUNCATE has one part for each table, and no result but its tag.
+        for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
+            getTransaction().bufferWrite(part, 0).rows().close();
+        }
+        Statement statement = queued.parts().getLast();
+        return queued.kind() == StatementKind.QUERY
+                ? runQuery(statement)
+                : getTransaction().bufferWrite(statement, queued.getBufferedBytes());
+    }
+
+    /** The coordinator records the failures that follow from the data. The rest of a failed COPY may never arrive. */
+    private void recordTransientFailure(QueuedStatement failed, SqlError error) {
+        if (failed.kind() == StatementKind.QUERY || resources.settings().peekRequestId() == null) {
+            return;
+        }
+        Statement write = failed.parts().getLast();
+        if (write.input() != null) {
+            unorderedWrites.addFailedWrite(write.digest().hashText(), error);
+        } else if (error.state().isRetryable()
+                || error.state() == SqlState.OUT_OF_MEMORY
+                || resources.activity().getCancellation().isCancelled()) {
+            unorderedWrites.addFailedWrite(write.digest().getAsLong(), error);
+        }
+    }
+
     /** Commits the buffered writes and the first {@code count} queued statements in one round, and answers the latter. */
     void commitPrefix(int count, boolean split, Ending ending) {
         OpenTransaction committing = getTransaction();
         transaction = null;
         try {
+            committing.setUnorderedWrites(unorderedWrites.listWrites());
             boolean abort = ending == Ending.ROLLBACK;
             PipelineRound round = new PipelineRound(
                     committing,
@@ -155,10 +189,14 @@ final class StatementRunner {
         }
     }
 
-    /** Returns the open transaction if it has buffered writes. */
+    /** Returns the open transaction if it has buffered writes, ready for its commit. */
     @Nullable
     OpenTransaction findBufferingTransaction() {
-        return getBufferedCount() > 0 ? transaction : null;
+        if (transaction == null || getBufferedCount() == 0) {
+            return null;
+        }
+        transaction.setUnorderedWrites(unorderedWrites.listWrites());
+        return transaction;
     }
 
     /** Commits the buffered writes because DDL follows them, with the warning that a read-dependent write would send. */
@@ -270,6 +308,14 @@ final class StatementRunner {
 
     void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
         getTransaction().recordPlanningError(error, planner);
+    }
+
+    /** Closes a transaction that records no outcome, and leaves its writes to the next outcome of the request id. */
+    void abandonTransaction() {
+        if (transaction != null && resources.settings().peekRequestId() != null) {
+            transaction.undoAllWrites().forEach(unorderedWrites::addWrite);
+        }
+        closeTransaction();
     }
 
     /** Discards the buffered writes and the snapshot. */

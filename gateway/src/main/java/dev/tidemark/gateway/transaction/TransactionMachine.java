@@ -54,6 +54,7 @@ public final class TransactionMachine {
     private final StatementQueue queue;
     private final StatementRunner runner;
     private final DeferredError deferredError;
+    private final UnorderedWrites unorderedWrites;
     private final PipelineHistory history = new PipelineHistory();
     private final Savepoints savepoints = new Savepoints();
     private State state = State.SPLIT;
@@ -81,7 +82,8 @@ public final class TransactionMachine {
         this.settings = resources.settings();
         this.deferredError = new DeferredError(resources.writer().getOutput(), resources.memory());
         this.queue = new StatementQueue(resources.writer().getOutput(), resources.memory(), deferredError);
-        this.runner = new StatementRunner(resources, queue, history, deferredError);
+        this.unorderedWrites = new UnorderedWrites(settings);
+        this.runner = new StatementRunner(resources, queue, history, deferredError, unorderedWrites);
     }
 
     /** Returns the transaction status of ReadyForQuery. */
@@ -256,6 +258,9 @@ public final class TransactionMachine {
     /** Forgets the pipeline, once it has been answered. */
     public void endPipeline() {
         history.clear();
+        if (!isInTransactionBlock()) {
+            unorderedWrites.discardWrites();
+        }
     }
 
     /**
@@ -337,6 +342,10 @@ public final class TransactionMachine {
     /** ROLLBACK, which also ends an implicit transaction. {@code chain} is whether a block follows that continues the request. */
     public void rollBack(boolean chain) {
         boolean implicit = !isInTransactionBlock();
+        if (settings.hasCommittedRequest()) {
+            // The request id outlasts the rollback, and only buffered writes reach its next outcome.
+            flushResults();
+        }
         answerQueueBeforeRollback();
         rollBackTransaction();
         if (!chain) {
@@ -382,6 +391,11 @@ public final class TransactionMachine {
         }
     }
 
+    /** Notes that a write whose user and text have {@code textDigest} has failed before it could be queued. */
+    public void recordUnqueuedWrite(long textDigest, SqlError error) {
+        unorderedWrites.addFailedWrite(textDigest, error);
+    }
+
     public void requireTransactionBlock(String command) {
         if (!isInTransactionBlock()) {
             throw new SqlException(
@@ -421,7 +435,7 @@ public final class TransactionMachine {
         } else {
             state = State.FAILED;
             if (savepoints.isEmpty()) {
-                runner.closeTransaction();
+                runner.abandonTransaction();
             }
         }
         return annotated;
@@ -456,7 +470,7 @@ public final class TransactionMachine {
     }
 
     private void resetTransaction() {
-        runner.closeTransaction();
+        runner.abandonTransaction();
         savepoints.clear();
         history.endTransaction(history.getStatementCount());
         hasReadInBlock = false;

@@ -46,6 +46,7 @@ final class DataStatementPlanner {
     private final Binder binder;
 
     private @Nullable List<ResultColumn> columns;
+    private boolean callsSystemFunction;
 
     DataStatementPlanner(BindContext context) {
         this.context = context;
@@ -69,7 +70,8 @@ final class DataStatementPlanner {
                 columns,
                 namedColumns,
                 context.dependsOnCatalog(),
-                context.listLockedRows().stream().map(this::planLock).toList());
+                context.listLockedRows().stream().map(this::planLock).toList(),
+                callsSystemFunction);
     }
 
     private LockPlan planLock(LockedRows locked) {
@@ -210,7 +212,13 @@ final class DataStatementPlanner {
     }
 
     private Plan createPlan(Relation relation, List<Expression> outputs) {
-        return new Optimizer(context.getPlanning()).createPlan(relation, outputs);
+        Plan plan = new Optimizer(context.getPlanning()).createPlan(relation, outputs);
+        callsSystemFunction |= !context.getPlanning().getDirectCalls().isEmpty()
+                && Plans.containsNode(
+                        plan,
+                        node -> node instanceof Plan.SystemScan scan
+                                && !scan.arguments().isEmpty());
+        return plan;
     }
 
     private @Nullable Expression bindTimestamp(@Nullable ExpressionNode node, String construct) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedColumns for each table and view that it reads by name, the positions of the table columns that it names
  * @param dependsOnCatalog whether another catalog could give it another meaning
  * @param locks what its locking clauses cover
+ * @param callsSystemFunction whether it calls one, whose side effects no rollback undoes
  */
 public record PlannedStatement(
         Action action,
@@ -22,9 +23,10 @@ public record PlannedStatement(
         @Nullable List<ResultColumn> columns,
         Map<Integer, Set<Integer>> namedColumns,
         boolean dependsOnCatalog,
-        List<LockPlan> locks) {
+        List<LockPlan> locks,
+        boolean callsSystemFunction) {
     /** Creates a statement that names no relation when it is planned. */
     public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
-        this(action, parameterTypes, columns, Map.of(), false, List.of());
+        this(action, parameterTypes, columns, Map.of(), false, List.of(), false);
     }
 }

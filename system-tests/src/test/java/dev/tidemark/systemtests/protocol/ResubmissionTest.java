@@ -3,7 +3,6 @@ package dev.tidemark.systemtests.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
-import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,19 +92,136 @@ class ResubmissionTest extends ProtocolFixture {
             strings = {
                 "BEGIN; %s; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT AND CHAIN",
                 "%s; DELETE FROM t WHERE id < 0; BEGIN; %s; ROLLBACK; BEGIN",
+                ATOMIC_MODE
+                        + "; %s; DELETE FROM t WHERE id < 0; COMMIT; %s; INSERT INTO t VALUES (1, 1); ROLLBACK; BEGIN",
                 "BEGIN; %s; %s; ROLLBACK AND CHAIN"
             })
-    void resumesRequestAfterBlockWhoseWritesWereUndone(String undoneBlockFormat) throws Exception {
+    void resumesRequestAfterBlockWhoseWritesWereUndone(String undoneBlockFormat) {
         String prefix =
                 undoneBlockFormat.formatted(setId, formatInsert(9)) + ";" + formatInsert(1) + "; COMMIT AND CHAIN";
         assertThat(client.runQuery(prefix)).doesNotContain("E(");
         client.runQuery("ROLLBACK");
         String response = client.runQuery(prefix + ";" + formatInsert(2) + "; COMMIT");
         client.runQuery("ROLLBACK");
-        ExpectedFailure.expectFailure("K94", () -> {
-            assertThat(response).doesNotContain("E(");
-            assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
-        });
+        assertThat(response).doesNotContain("E(");
+        assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
+    }
+
+    @Test
+    void resumesRequestAfterFailedBlock() {
+        for (WireClient session : List.of(client, observer)) {
+            session.runQuery("BEGIN;" + setId);
+            assertThat(session.runPipeline(formatInsert(1), formatInsert(0))).isEqualTo("C(INSERT 0 1) E(23505) Z(E)");
+            assertThat(session.runPipeline("ROLLBACK AND CHAIN", formatInsert(1)))
+                    .doesNotContain("E(");
+            assertThat(session.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=0 1=0");
+    }
+
+    @Test
+    void neverReportsWriteOfUndoneBlockAsCommitted() {
+        String begin = "BEGIN;" + setId + ";";
+        String returning = formatInsert(8) + " RETURNING v";
+        client.runQuery(
+                begin + formatInsert(9) + ";" + returning + "; ROLLBACK AND CHAIN;" + formatInsert(1) + "; COMMIT");
+        assertThat(client.runQuery(begin + formatInsert(9) + ";" + formatInsert(1)))
+                .doesNotContain("E(");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(TM002) Z(I)");
+        assertThat(client.runPipeline(setId, formatInsert(9))).endsWith("E(TM002) Z(I)");
+        assertThat(client.runQuery(begin + returning)).endsWith("E(TM004) Z(E)");
+        assertThat(readTable()).isEqualTo("0=0 1=0");
+    }
+
+    @Test
+    void returnsTimeoutOfUndoneWriteUnlessItsRetrySucceeded() {
+        String slowWrite = "INSERT INTO t SELECT 5, length(pg_sleep(current_setting('test.delay')::float8)::text)";
+        for (String nextWrite : List.of(formatInsert(1), slowWrite)) {
+            createId();
+            String begin = "BEGIN;" + setId + "; SET LOCAL test.delay = 0; SAVEPOINT a;";
+            String rest = "ROLLBACK TO a;" + nextWrite + "; COMMIT";
+            client.runQuery(begin + "SET LOCAL test.delay = 600; SET LOCAL statement_timeout = 1000");
+            assertThat(client.runQuery(slowWrite)).isEqualTo("E(57014) Z(E)");
+            assertThat(client.runQuery(rest)).doesNotContain("E(");
+
+            assertThat(observer.runQuery(begin + slowWrite))
+                    .endsWith(nextWrite.equals(slowWrite) ? "C(INSERT 0 1) Z(T)" : "E(57014) Z(E)");
+            assertThat(observer.runQuery(rest)).doesNotContain("E(");
+        }
+        assertThat(readTable()).isEqualTo("0=0 1=0 5=0");
+    }
+
+    /** 100 chunks exceed what a COPY receives before it runs. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void returnsErrorOfAbortedCopy(int chunkCount) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            client.runQuery("BEGIN;" + setId + "; SAVEPOINT a");
+            client.addMessage('Q', "COPY t FROM STDIN");
+            for (int chunk = 0; chunk < chunkCount; chunk++) {
+                client.addCopyData((10 + chunk) + "\t0" + " ".repeat(64_000) + "\n");
+            }
+            assertThat((attempt < 2 ? client.addMessage('f', "aborted") : client.addMessage('c')).readUntilReady())
+                    .endsWith("E(57014) Z(E)");
+            assertThat(client.runQuery("ROLLBACK TO a;" + formatInsert(1) + "; COMMIT"))
+                    .doesNotContain("E(");
+        }
+        assertThat(readTable()).isEqualTo("0=0 1=0");
+    }
+
+    @Test
+    void returnsErrorOfUndoneWriteThatHadNoPlan() {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            if (attempt == 2) {
+                client.runQuery("CREATE TABLE later (id int)");
+            }
+            client.runQuery("BEGIN;" + setId + "; SAVEPOINT a");
+            assertThat(client.addParse("", "INSERT INTO later VALUES ($1)")
+                            .addBind("", "", 7)
+                            .addExecute("", 0)
+                            .sync())
+                    .endsWith("E(42P01) Z(E)");
+            assertThat(client.runQuery("ROLLBACK TO a; INSERT INTO later VALUES (8)"))
+                    .endsWith("E(42P01) Z(E)");
+            assertThat(client.runQuery("ROLLBACK TO a;" + formatInsert(1) + "; COMMIT"))
+                    .doesNotContain("E(");
+        }
+        assertThat(client.queryRow("SELECT count(*) FROM later")).isEqualTo("0");
+    }
+
+    @Test
+    void returnsStoredRowsOnlyUnderTheirColumnNames() {
+        client.runQuery("CREATE TABLE routes (id int, origin text, target text)");
+        String insert = "INSERT INTO routes VALUES (1, 'Oslo', 'Rome') RETURNING ";
+        String otherId = "SET LOCAL tidemark.request_id = 'other-" + id + "'";
+        client.runPipeline(setId, formatInsert(1), insert + "*");
+        client.runPipeline(otherId, insert + "target");
+        client.runQuery("ALTER TABLE routes DROP COLUMN origin, ADD COLUMN driver text");
+
+        assertThat(client.runPipeline(otherId, insert + "target")).isEqualTo("C(SET) D(Rome) C(INSERT 0 1) Z(I)");
+        assertThat(client.runPipeline(setId, formatInsert(1), insert + "*"))
+                .isEqualTo("C(SET) C(INSERT 0 1) E(TM001) Z(I)");
+        assertThat(client.runPipeline("BEGIN", setId, formatInsert(1), insert + "*"))
+                .endsWith("C(INSERT 0 1) E(TM001) Z(E)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"split", "atomic"})
+    void skippedStatementCallsNoSystemFunction(String mode) {
+        client.runQuery("SET tidemark.pipeline_mode = " + mode);
+        String terminate = "tidemark.terminate_session('" + observer.getParameter("tidemark.session_id") + "')";
+        for (String call : List.of("tidemark.outcome('" + id + "')", terminate)) {
+            for (String skipped :
+                    List.of("SELECT * FROM ", "INSERT INTO t SELECT 7, 0 FROM ", "UPDATE t SET v = 1 FROM ")) {
+                assertThat(client.runPipeline(formatInsert(0), skipped + call)).isEqualTo("E(23505) Z(I)");
+                assertThat(client.runPipeline("BEGIN", formatInsert(0), skipped + call, "COMMIT"))
+                        .endsWith("E(23505) Z(E)");
+                client.runQuery("ROLLBACK");
+            }
+            assertThat(observer.runPipeline(setId, INCREMENT)).isEqualTo("C(SET) C(UPDATE 1) Z(I)");
+        }
+        assertThat(client.runPipeline(formatInsert(1), "SELECT * FROM " + terminate))
+                .isEqualTo("C(INSERT 0 1) D(t) C(SELECT 1) Z(I)");
     }
 
     @Test

@@ -1,9 +1,9 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.core.ByteWriter;
-import dev.tidemark.core.Row;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.table.SecondaryIndex;
 import java.util.List;
 
@@ -14,7 +14,8 @@ import java.util.List;
  */
 record IndexRemainder(List<Integer> columns, Bytes position, boolean isDescending) {
     boolean containsRow(TableDefinition table, Row row) {
-        byte[] key = SecondaryIndex.encodeKey(columns, row, table.encodePrimaryKey(row).getArray(), new ByteWriter(32));
+        byte[] key = SecondaryIndex.encodeKey(
+                columns, row, table.encodePrimaryKey(row).getArray(), new ByteWriter(32));
         return isDescending == (Bytes.wrap(key).compareTo(position) < 0);
     }
 }

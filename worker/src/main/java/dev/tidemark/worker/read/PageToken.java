@@ -18,7 +18,8 @@ record PageToken(
         int keyspaceId,
         Bytes position,
         long rowCount,
-        @Nullable Row boundaryRow, @Nullable IndexRemainder indexRemainder) {
+        @Nullable Row boundaryRow,
+        @Nullable IndexRemainder indexRemainder) {
     private static final Codec<PageToken> CODEC = Codec.of(PageToken.class);
 
     static PageToken of(int keyspaceId, byte[] position) {

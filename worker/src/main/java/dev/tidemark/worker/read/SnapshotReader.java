@@ -77,7 +77,8 @@ final class SnapshotReader {
                 IndexRemainder unvisited = path.source() instanceof SecondaryIndex index
                         ? new IndexRemainder(index.definition().columns(), Bytes.wrap(position), isDescending)
                         : indexRemainder;
-                return new PageToken(path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow, unvisited);
+                return new PageToken(
+                        path.source().getId(), Bytes.wrap(position), rangeRowCount, boundaryRow, unvisited);
             }
             rangeRowCount = 0;
             boundaryRow = null;
@@ -176,7 +177,8 @@ final class SnapshotReader {
         if (order != null && boundaryRow != null && order.isPastBoundary(row, boundaryRow, range)) {
             return false;
         }
-        if (page.selectsRow(row, !path.coversCondition()) && (indexRemainder == null || indexRemainder.containsRow(table.getDefinition(), row))) {
+        if (page.selectsRow(row, !path.coversCondition())
+                && (indexRemainder == null || indexRemainder.containsRow(table.getDefinition(), row))) {
             page.addRow(table, row, 1, timestamp);
             if (order != null && isOrdered && ++rangeRowCount == order.limit()) {
                 boundaryRow = row;

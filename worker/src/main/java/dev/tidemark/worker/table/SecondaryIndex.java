@@ -89,8 +89,12 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         long byteCount = 0;
         for (RowChange change : changes) {
             byte[] primaryKey = change.key().getArray();
-            byte[] oldKey = change.oldRow() == null ? null : encodeKey(definition.columns(), change.oldRow(), primaryKey, scratch);
-            byte[] newKey = change.newRow() == null ? null : encodeKey(definition.columns(), change.newRow(), primaryKey, scratch);
+            byte[] oldKey = change.oldRow() == null
+                    ? null
+                    : encodeKey(definition.columns(), change.oldRow(), primaryKey, scratch);
+            byte[] newKey = change.newRow() == null
+                    ? null
+                    : encodeKey(definition.columns(), change.newRow(), primaryKey, scratch);
             if (Arrays.equals(oldKey, newKey)) {
                 continue;
             }

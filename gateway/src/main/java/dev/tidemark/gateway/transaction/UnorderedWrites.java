@@ -1,0 +1,51 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.gateway.settings.SessionSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the {@link UndoneWrite#UNORDERED} writes for the next outcome of a session's request id. For the session's thread only. */
+final class UnorderedWrites {
+    private final SessionSettings settings;
+    private final List<UndoneWrite> writes = new ArrayList<>(0);
+    private TransactionId.@Nullable Request id;
+
+    UnorderedWrites(SessionSettings settings) {
+        this.settings = settings;
+    }
+
+    void addWrite(UndoneWrite write) {
+        discardWritesOfOtherId();
+        if (id != null && writes.size() < OutcomeSignature.MAX_UNDONE_WRITE_COUNT) {
+            writes.add(write.toUnordered());
+        }
+    }
+
+    void addFailedWrite(long digest, SqlError error) {
+        addWrite(new UndoneWrite(UndoneWrite.UNORDERED, digest, 0, error.state(), error.constraintName()));
+    }
+
+    List<UndoneWrite> listWrites() {
+        if (!writes.isEmpty()) {
+            discardWritesOfOtherId();
+        }
+        return List.copyOf(writes);
+    }
+
+    void discardWrites() {
+        writes.clear();
+    }
+
+    private void discardWritesOfOtherId() {
+        if (!Objects.equals(id, settings.peekRequestId())) {
+            id = settings.peekRequestId();
+            discardWrites();
+        }
+    }
+}
