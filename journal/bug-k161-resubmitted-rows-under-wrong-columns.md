@@ -1,4 +1,4 @@
-# K161: resubmitted rows under wrong columns (open)
+# K161: resubmitted rows under wrong columns
 
 **Found by** the independent tester of clients, a model.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `ExecutablePlan` hashes only the result types, and `OutcomeReplay.hasSameColumns` compares that hash.
 
-**Open.** No fix was attempted, and there is no test yet.
+**Fix.** The signature of an outcome also holds a hash of each statement's column names, and stored rows whose names differ give TM001. The names are not part of a plan, so the sequencer's hash of the types stays as it is.
+
+**Cost.** 8 bytes for each statement of a transaction that has a request id and returns rows. Outcomes of 0.3.0 have no names, and replay as before until their rows expire.
+
+**Test.** `ResubmissionTest.returnsStoredRowsOnlyUnderTheirColumnNames`.

@@ -1,4 +1,4 @@
-# A resubmission gets TM002 after a block whose writes were undone (open)
+# A resubmission gets TM002 after a block whose writes were undone
 
 Found by the independent tester of the fixes to transactions, a model. If a request rolls a block back and then commits another, its identical
 resubmission gets TM002 at the undone write, and the rest of the request does not run. Nothing is written twice. The triggers are
@@ -10,9 +10,13 @@ Such a block records no outcome and takes no number, so the resubmission compare
 
 ## Fix
 
-None was attempted. Numbering the block without an outcome leaves a gap at which the look-up stops, and recording an outcome makes a rollback
-use up the id. The next outcome's signature could list the undone writes, as it does for savepoints within one block.
+The next outcome of the request lists the undone writes, which answer a resubmitted statement that matches no committed one (`UnorderedWrites`).
+Their RETURNING rows are not stored, so such a write gets TM004. Numbering the block without an outcome would leave a gap at which the look-up
+stops, and recording an outcome would make a rollback use up the id.
+
+Two cases still get TM002: the next transaction is a DDL statement, whose signature is only its digest, or the block failed in the pipeline of its COMMIT.
 
 ## Test
 
-`ResubmissionTest.resumesRequestAfterBlockWhoseWritesWereUndone` is expected to fail.
+`ResubmissionTest.resumesRequestAfterBlockWhoseWritesWereUndone`, `resumesRequestAfterFailedBlock` and `neverReportsWriteOfUndoneBlockAsCommitted`.
+`resumesRequestWithDefinitionAfterUndoneBlock` is expected to fail.

@@ -130,7 +130,10 @@ final class StatementExecutor {
             commands.executeCommand(command, portal, maxRowCount);
             return;
         }
-        if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
+        if (compiled.planned().callsSystemFunction()) {
+            // Queued statements are evaluated before it is known whether an earlier one fails.
+            machine.flushResults();
+        } else if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
             machine.answerQueue();
         }
         StatementContext context = new StatementContext(
@@ -282,16 +285,18 @@ final class StatementExecutor {
                 resources.activity(),
                 settings.peekRequestId() != null || machine.isInTransactionBlock());
 
-        long inputBytes = input.prefetchData(resources.memory());
-        machine.submitWrite(
-                StatementKind.BLIND_WRITE,
-                List.of(createStatement(portal, 0, context, input)),
-                null,
-                inputBytes,
-                (result, commit) -> {
-                    receiver.receiveResult(result, commit);
-                    input.skipRemaining();
-                });
+        Statement statement = createStatement(portal, 0, context, input);
+        long inputBytes;
+        try {
+            inputBytes = input.prefetchData(resources.memory());
+        } catch (SqlException e) {
+            machine.recordUnqueuedWrite(statement.digest().hashText(), e.getError());
+            throw e;
+        }
+        machine.submitWrite(StatementKind.BLIND_WRITE, List.of(statement), null, inputBytes, (result, commit) -> {
+            receiver.receiveResult(result, commit);
+            input.skipRemaining();
+        });
         if (!input.isComplete() && position != Position.LAST_IN_QUERY) {
             machine.bufferCopy();
         }
@@ -372,7 +377,7 @@ final class StatementExecutor {
                 services.users(),
                 ddl,
                 context,
-                computeDigest(portal, null),
+                StatementDigests.computeDigest(resources.activity().getLogin(), portal, null),
                 catalog -> access.checkRole(portal.getPlan(), catalog));
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
         machine.runDdl(
@@ -393,12 +398,7 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                () -> computeDigest(portal, input));
-    }
-
-    private long computeDigest(Portal portal, @Nullable CopyInput input) {
-        return StatementDigests.computeDigest(
-                resources.activity().getLogin(), portal, input == null ? null : input.getDataHash());
+                StatementDigests.createDigest(resources.activity().getLogin(), portal, input));
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

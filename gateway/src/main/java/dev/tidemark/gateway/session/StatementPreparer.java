@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.hash.HashCode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -147,6 +148,7 @@ final class StatementPreparer {
         try {
             return planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
         } catch (SqlException e) {
+            recordFailure(parsed, StatementDigests.hashText(parsed.text()), e);
             UnplannableWrites.checkMayBeResubmitted(resources, parsed, e);
             return UnplannableWrites.createPlaceholder(parsed, declaredTypes);
         }
@@ -195,9 +197,17 @@ final class StatementPreparer {
         try {
             return planWithFreshCatalog(statement::getPlan);
         } catch (SqlException e) {
+            recordFailure(statement.getLastPlan().parsed(), statement.getTextHash(), e);
             UnplannableWrites.checkMayBeResubmitted(
                     resources, statement.getLastPlan().parsed(), e);
             return statement.getLastPlan();
+        }
+    }
+
+    private void recordFailure(ParsedStatement parsed, HashCode textHash, SqlException failure) {
+        if (parsed.kind() == StatementKind.BLIND_WRITE || parsed.kind() == StatementKind.READ_DEPENDENT_WRITE) {
+            machine.recordUnqueuedWrite(
+                    StatementDigests.computeTextDigest(resources.activity().getLogin(), textHash), failure.getError());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
+import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,15 @@ class ResubmissionTest extends ProtocolFixture {
         client.runQuery("ROLLBACK");
         assertThat(response).doesNotContain("E(");
         assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
+    }
+
+    @Test
+    void resumesRequestWithDefinitionAfterUndoneBlock() throws Exception {
+        String request =
+                setId + ";" + INCREMENT + "; BEGIN;" + formatInsert(9) + "; ROLLBACK; CREATE TABLE yards (id int)";
+        assertThat(client.runQuery(request)).doesNotContain("E(");
+        String response = client.runQuery(request);
+        ExpectedFailure.expectFailure("K94", () -> assertThat(response).doesNotContain("E("));
     }
 
     @Test
