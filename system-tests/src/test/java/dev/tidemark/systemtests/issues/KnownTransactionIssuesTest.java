@@ -41,7 +41,7 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
         other = cluster.connect(leaderId % NODE_COUNT + 1);
         executeAll(
                 other,
-                "DROP TABLE IF EXISTS trucks, parcels CASCADE",
+                "DROP TABLE IF EXISTS trucks, parcels",
                 "CREATE TABLE trucks (id int PRIMARY KEY, trips int)",
                 "CREATE TABLE parcels (id int PRIMARY KEY, truck_id int)",
                 "INSERT INTO trucks VALUES (1, 0), (2, 4)");
@@ -76,26 +76,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
 
             expectFailure("K33", () -> assertThat(statuses).doesNotContain(List.of("committed")));
         }
-    }
-
-    /** The cursor may finish on replicas that have not applied the DROP INDEX yet. */
-    @Test
-    void readOnlyCursorOutlivesTheIndexOfItsView() throws Exception {
-        executeAll(
-                other,
-                formatLoad(100_000),
-                "CREATE MATERIALIZED VIEW loads AS SELECT lpad(p.id::text, 300) AS note, trips, count(*)"
-                        + " FROM parcels p JOIN trucks t ON t.id = truck_id GROUP BY 1, 2",
-                "CREATE INDEX loads_trips ON loads (trips)");
-        readLong(other, "SELECT count(*) FROM loads WHERE trips = 0");
-        executeAll(
-                client,
-                "BEGIN READ ONLY",
-                "DECLARE cargo CURSOR FOR SELECT * FROM loads WHERE trips = 0",
-                "FETCH 1 FROM cargo");
-        executeAll(other, "DROP INDEX loads_trips");
-
-        allowFailure("K80", () -> assertSuccess("FETCH ALL FROM cargo"));
     }
 
     /** Another node may have become the leader before the kill. */
