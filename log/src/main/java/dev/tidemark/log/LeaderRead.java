@@ -24,7 +24,6 @@ public record LeaderRead<Q, R>(Endpoint<Q, R> confirmed, Endpoint<Q, Unconfirmed
                 new Endpoint<>(
                         endpoint.name() + ".unconfirmed",
                         endpoint.lane(),
-                        endpoint.isCompressed(),
                         endpoint.crossesLogs(),
                         endpoint.requestCodec(),
                         new UnconfirmedCodec<>(endpoint.responseCodec(), Codec.of(Leadership.class))));

@@ -51,7 +51,7 @@ public final class LeaderRelay {
             }
             return transport.call(
                     leader,
-                    new Endpoint<>(request.endpointName(), request.lane(), false, false, RAW_CODEC, RAW_CODEC),
+                    new Endpoint<>(request.endpointName(), request.lane(), false, RAW_CODEC, RAW_CODEC),
                     request.message(),
                     request.timeoutMillis());
         });

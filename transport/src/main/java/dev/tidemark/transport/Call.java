@@ -57,10 +57,6 @@ final class Call<Q, R> extends CompletableFuture<R> implements TimerTask {
         });
     }
 
-    boolean isCompressed() {
-        return endpoint.isCompressed();
-    }
-
     void writeRequest(ByteWriter writer) {
         writer.writeFixedInt(HandlerRegistry.getEndpointId(endpoint));
         writer.writeFixedInt(logTag);

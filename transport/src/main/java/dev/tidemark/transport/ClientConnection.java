@@ -37,7 +37,6 @@ final class ClientConnection {
 
     private final NodeAddress target;
     private final NodeAddress route;
-    private final boolean isRemote;
     private final Preamble preamble;
     private final @Nullable MutualTls tls;
     private final Bootstrap bootstrap;
@@ -67,7 +66,6 @@ final class ClientConnection {
             EventLoop eventLoop,
             LongAdder sentBytes) {
         this.target = target;
-        this.isRemote = isRemote;
         this.preamble = Preamble.create(options, lane);
         this.tls = options.tls();
         this.route = options.routes().getOrDefault(target, target);
@@ -126,7 +124,7 @@ final class ClientConnection {
                 continue;
             }
             try {
-                long callId = Frames.createCallId(++callCount, isRemote && call.isCompressed());
+                long callId = ++callCount;
                 call.writeRequest(writer.startFrame(callId));
                 writer.finishFrame();
                 call.setWriteNanos(nowNanos);

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -24,8 +23,6 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     private boolean readingLength = true;
     private int expectedBytes = Integer.BYTES;
     private int receivedBytes;
-    private boolean isCompressed;
-    private @Nullable FrameDecompressor decompressor;
 
     /** Consumes one frame. {@code reader} is valid only during the call. */
     abstract void readFrame(long callId, ByteReader reader);
@@ -39,7 +36,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
                 input.readBytes(array, receivedBytes, count);
                 receivedBytes += count;
                 if (receivedBytes == expectedBytes) {
-                    consumeArray(context);
+                    consumeArray();
                 }
             }
         } finally {
@@ -54,36 +51,16 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void consumeArray(ChannelHandlerContext context) {
+    private void consumeArray() {
         ByteReader reader = new ByteReader(array, 0, expectedBytes);
         if (readingLength) {
-            int header = reader.readFixedInt();
-            int length = header & ~Frames.COMPRESSED_FLAG;
-            isCompressed = header != length;
+            int length = reader.readFixedInt();
             Preconditions.checkArgument(
                     length > 0 && length <= Frames.MAX_FRAME_BYTES, "invalid frame length %s", length);
             expect(length, false);
         } else {
-            ByteReader body = isCompressed ? decompressArray(context) : reader;
             expect(Integer.BYTES, true);
-            readFrame(body.readUnsigned(), body);
-        }
-    }
-
-    private ByteReader decompressArray(ChannelHandlerContext context) {
-        if (decompressor == null) {
-            FrameDecompressor created = new FrameDecompressor();
-            decompressor = created;
-            context.channel().closeFuture().addListener(_ -> created.close());
-        }
-        ByteBuf body = decompressor.readBody(array, expectedBytes, context.alloc());
-        try {
-            int length = body.readableBytes();
-            byte[] target = length <= REUSED_ARRAY_BYTES ? reusedArray : new byte[length];
-            body.readBytes(target, 0, length);
-            return new ByteReader(target, 0, length);
-        } finally {
-            body.release();
+            readFrame(reader.readUnsigned(), reader);
         }
     }
 

@@ -13,14 +13,10 @@ final class FrameWriter {
     private static final int BATCH_BYTES = 64 << 10;
     private static final int MAX_RETAINED_BYTES = 4 << 20;
 
-    private static final int MIN_COMPRESSED_BODY_BYTES = 256;
-
     private final Channel channel;
     private final LongAdder sentBytes;
     private ByteWriter body = new ByteWriter(INITIAL_BYTES);
     private @Nullable ByteBuf batch;
-    private @Nullable FrameCompressor compressor;
-    private boolean permitsCompression;
 
     FrameWriter(Channel channel, LongAdder sentBytes) {
         this.channel = channel;
@@ -34,7 +30,6 @@ final class FrameWriter {
 
     /** Discards an unfinished frame, starts another and returns the writer of its body. */
     ByteWriter startFrame(long callId) {
-        permitsCompression = Frames.permitsCompression(callId);
         body.reset();
         body.writeUnsigned(callId);
         return body;
@@ -54,14 +49,7 @@ final class FrameWriter {
         if (batch == null) {
             batch = channel.alloc().directBuffer(Math.max(INITIAL_BYTES, Integer.BYTES + length));
         }
-        if (permitsCompression
-                && length >= MIN_COMPRESSED_BODY_BYTES
-                && length <= Frames.MAX_COMPRESSED_BODY_BYTES
-                && channel.isOpen()) {
-            writeCompressed(array, length, batch);
-        } else {
-            batch.writeInt(length).writeBytes(array, 0, length);
-        }
+        batch.writeInt(length).writeBytes(array, 0, length);
         if (batch.readableBytes() >= BATCH_BYTES) {
             writeBatch();
         }
@@ -70,21 +58,6 @@ final class FrameWriter {
     void flush() {
         writeBatch();
         channel.flush();
-    }
-
-    private void writeCompressed(byte[] array, int length, ByteBuf output) {
-        if (compressor == null) {
-            FrameCompressor created = new FrameCompressor();
-            compressor = created;
-            channel.closeFuture().addListener(_ -> created.close());
-        }
-        try {
-            compressor.writeFrame(array, length, output);
-        } catch (RuntimeException failure) {
-            // The stream may have consumed bytes that the peer never receives, and later frames would refer to them.
-            channel.close();
-            throw failure;
-        }
     }
 
     private void writeBatch() {

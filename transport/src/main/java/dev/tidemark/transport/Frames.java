@@ -10,17 +10,9 @@ import java.util.function.Consumer;
 /**
  * The wire format of calls. A frame is a 4-byte length and a body that starts with a call id. A request continues with
  * the endpoint id, the tag of the caller's log and the message; a response with a status byte and the message or the error.
- *
- * <p>An odd call id permits compression in both directions. A compressed frame has {@link #COMPRESSED_FLAG} in its length, and
- * holds the 4-byte length of the body and the next part of the connection's zstd stream.
  */
 final class Frames {
     static final int MAX_FRAME_BYTES = 256 << 20;
-    static final int COMPRESSED_FLAG = 1 << 31;
-
-    /** A larger body is sent as it is. This bounds what one frame can expand to, and how long it occupies an event loop. */
-    static final int MAX_COMPRESSED_BODY_BYTES = 8 << 20;
-
     static final String NO_HANDLER_REASON = "the node does not serve this endpoint";
 
     private static final int SUCCEEDED = 0;
@@ -30,14 +22,6 @@ final class Frames {
     private static final Codec<SqlError> ERROR_CODEC = Codec.of(SqlError.class);
 
     private Frames() {}
-
-    static long createCallId(long sequenceNumber, boolean permitsCompression) {
-        return sequenceNumber << 1 | (permitsCompression ? 1 : 0);
-    }
-
-    static boolean permitsCompression(long callId) {
-        return (callId & 1) != 0;
-    }
 
     /** Decodes a request after its call id, runs its handler and passes the eventual response to {@code sink}. */
     static void serveRequest(ByteReader reader, HandlerRegistry registry, Consumer<Consumer<ByteWriter>> sink) {

@@ -234,7 +234,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         return new MultiThreadIoEventLoopGroup(
                 switch (lane) {
                     case CONTROL -> 1;
-                    // These compress and encrypt a stream for each peer, and a commit or a read waits for it.
+                    // These encrypt a stream for each peer, and a commit or a read waits for it.
                     case REPLICATION, FEED -> interactiveLoops.executorCount();
                     case INTERACTIVE, BULK -> Math.max(1, interactiveLoops.executorCount() / 2);
                 },

@@ -71,9 +71,10 @@ class NettyTransportTest {
                         .isTrue());
     }
 
+    /** TLS does not hide lengths, so compression would show how much one user's values resemble another's. */
     @Test
-    void batchesAndCompressesCallsFromAnotherHost() {
-        Endpoint<Bytes, Bytes> endpoint = ECHO.withLane(Lane.INTERACTIVE).withCompression();
+    void batchesCallsFromAnotherHostWithoutCompression() {
+        Endpoint<Bytes, Bytes> endpoint = ECHO.withLane(Lane.INTERACTIVE);
         server.register(endpoint, CompletableFuture::completedFuture);
         MeterRegistry meters = new SimpleMeterRegistry();
         server.bindTo(meters);
@@ -89,7 +90,7 @@ class NettyTransportTest {
                         .tag("lane", "interactive")
                         .functionCounter()
                         .count())
-                .isBetween(5000.0, 5000.0 * 100);
+                .isBetween(5000.0 * 2500, 5000.0 * (2500 + 100));
     }
 
     @Test

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that the log leader serves. */
 public final class SequencerProtocol {
-    public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT = Endpoint.of(
-                    "sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class)
-            .withCompression();
+    public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT =
+            Endpoint.of("sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class);
 
     /** Returns a state that includes everything committed before the call. Reads take their timestamp from it. */
     public static final Endpoint<StateRequest, StateResponse> GET_STATE =

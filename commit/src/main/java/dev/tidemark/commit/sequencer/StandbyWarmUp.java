@@ -30,9 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StandbyWarmUp {
     /** The response says whether the follower has ordered enough samples. */
-    private static final Endpoint<CommitRequest, Boolean> ENDPOINT = Endpoint.of(
-                    "sequencer.warm-up", Lane.INTERACTIVE, CommitRequest.class, Boolean.class)
-            .withCompression();
+    private static final Endpoint<CommitRequest, Boolean> ENDPOINT =
+            Endpoint.of("sequencer.warm-up", Lane.INTERACTIVE, CommitRequest.class, Boolean.class);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StandbyWarmUp.class);
     private static final int WARM_SAMPLE_COUNT = 3_000;

@@ -12,9 +12,8 @@ import dev.tidemark.transport.Lane;
  * @param partitions the bytes of a {@link java.util.BitSet}
  */
 record FeedRequest(long afterTimestamp, long nextIndex, Bytes partitions) {
-    static final Endpoint<FeedRequest, FeedResponse> ENDPOINT = Endpoint.of(
-                    "log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class)
-            .withCompression();
+    static final Endpoint<FeedRequest, FeedResponse> ENDPOINT =
+            Endpoint.of("log.feed", Lane.FEED, FeedRequest.class, FeedResponse.class);
 
     /** Answered at once, on the connection of {@link #ENDPOINT}, and so after every response that is already on its way. */
     static final Endpoint<Empty, Empty> PING = Endpoint.of("log.feed.ping", Lane.FEED, Empty.class, Empty.class);

@@ -29,8 +29,7 @@ import java.util.stream.Stream;
 record RaftMessage(Kind kind, Bytes body) {
     static final Endpoint<RaftMessage, RaftMessage> ENDPOINT =
             Endpoint.of("log.raft", Lane.CONTROL, RaftMessage.class, RaftMessage.class);
-    static final Endpoint<RaftMessage, RaftMessage> REPLICATION_ENDPOINT =
-            ENDPOINT.withLane(Lane.REPLICATION).withCompression();
+    static final Endpoint<RaftMessage, RaftMessage> REPLICATION_ENDPOINT = ENDPOINT.withLane(Lane.REPLICATION);
 
     enum Kind {
         APPEND_REQUEST(AppendEntriesRequest.getDefaultInstance()),
