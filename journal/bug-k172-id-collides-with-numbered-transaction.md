@@ -1,10 +1,10 @@
-# A client's id `X/2` collided with the second transaction of `X`
+# A client's id `X/2` is the second transaction of `X`
 
-Found by the independent tester of clients, a model.
+Found by the independent tester of clients, a model. The behavior is unchanged.
 
-- **Symptom.** The request `X/2` was acknowledged with the results of `X` and not applied. A look-up of `X` counted it, or fenced it.
-- **Cause.** Both had the same key in the outcome tables.
-- **Fix.** A client's id that ends like a number is stored with a final NUL, which SQL text cannot contain. Outcome rows have version 10. A row of an earlier version under the plain key counts for both readings, because it does not say which it is. So does the marker of a purged id, which can only cause TM003.
-- **Cost.** A look-up of such an id that has not committed writes two fences. A part of a pipeline can no longer be resubmitted by itself under `X/2`: that is a new request.
-- **Rejected.** Refusing such ids would break programs of 0.3.0. A new key for the numbered transactions would make every pipeline read both keys.
-- **Test.** `RequestIdTest.idWithNumericSuffixNamesSeparateRequest`, `EarlierBackupTest.unescapedIdsKeepTheirOutcomes`. [K173](bug-k173-ambiguous-look-up.md) is the remainder.
+- **Symptom.** A separate request under `X/2`, with the same statement as the second transaction of `X`, was acknowledged and not applied. A look-up of `X` counts or fences it.
+- **Cause.** Both have one key. The manual allowed any text as an id, and also names the second transaction `X/2`.
+- **Why no fix exists.** After `X` has committed two increments, a client sends one increment under `X/2`. If it resubmits the second transaction, as release 0.3.0 documents, nothing may be written. If it is a new request, it must be applied. The user, the messages and the stored state are identical, so either answer is wrong for one of them. Refusing all such ids would break programs that use `order/2` and never `order`.
+- **Failed attempt.** A separate key for a client's id that ends like a number, with a new version of outcome rows, passed the tester's case. It applied the documented resubmission twice, so it was reverted.
+- **Change.** [The manual](../docs/retries.md#sending-an-id) says that `X/n` belongs to the request `X`.
+- **Test.** `TransactionRulesTest.looksUpEveryTransactionOfLongPipeline` asserts the resubmission.

@@ -25,10 +25,6 @@ public record Outcome(
         return new Outcome(id, timestamp, false, List.of(), 0, null);
     }
 
-    public Outcome withId(TransactionId newId) {
-        return new Outcome(newId, timestamp, committed, outputs, stageId, signature);
-    }
-
     /** Returns whether this is a fence that does not prove that nothing was written under its id. */
     public boolean isUnknown() {
         return !committed && stageId == UNKNOWN_STAGE_ID;

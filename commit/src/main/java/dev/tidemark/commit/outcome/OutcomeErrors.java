@@ -89,9 +89,8 @@ public final class OutcomeErrors {
     }
 
     private static SqlError createError(SqlState state, TransactionId id, String predicate) {
-        String name = id instanceof TransactionId.Request request
-                ? "request id \"" + request.removeEscape().text() + "\""
-                : "the transaction";
+        String name =
+                id instanceof TransactionId.Request(String text) ? "request id \"" + text + "\"" : "the transaction";
         return SqlError.of(state, name + " " + predicate);
     }
 }

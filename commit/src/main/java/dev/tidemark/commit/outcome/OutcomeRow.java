@@ -21,10 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeRow {
     /** The first byte of the last column. In a row of release 0.1.0, that is the component mask 7 of {@link SingleOutcome}. */
-    private static final int VERSION = 10;
-
-    /** The version of release 0.3.0, which has the same layout but escaped no id. */
-    private static final int UNESCAPED_VERSION = 9;
+    private static final int VERSION = 9;
 
     /** The version of release 0.2.0, whose transactions have no signature. */
     private static final int UNSIGNED_VERSION = 8;
@@ -38,16 +35,16 @@ public final class OutcomeRow {
     /** The last column as release 0.1.0 wrote it. */
     private record SingleOutcome(boolean committed, List<StatementOutput> outputs, long stageId) {}
 
-    private OutcomeRow(int version, TransactionId firstId, boolean committed, long stageId) {
+    private OutcomeRow(TransactionId firstId, boolean committed, long stageId) {
         this.firstId = firstId;
-        details.writeByte(version);
+        details.writeByte(VERSION);
         details.writeByte(committed ? 1 : 0);
         details.writeUnsigned(stageId);
     }
 
     /** Starts the row of committed transactions. {@code stageId} is that of the stage that they commit, or 0. */
     public static OutcomeRow startCommitted(TransactionId firstId, long stageId) {
-        return new OutcomeRow(VERSION, firstId, true, stageId);
+        return new OutcomeRow(firstId, true, stageId);
     }
 
     /** Returns the insertion that records that {@code id} will never commit. */
@@ -57,7 +54,7 @@ public final class OutcomeRow {
 
     /** Like {@link #createFence(TransactionId, long)}, with the value of {@link Outcome#isUnknown}. */
     public static RowChange createFence(TransactionId id, long timestamp, boolean isUnknown) {
-        OutcomeRow row = new OutcomeRow(VERSION, id, false, isUnknown ? Outcome.UNKNOWN_STAGE_ID : 0);
+        OutcomeRow row = new OutcomeRow(id, false, isUnknown ? Outcome.UNKNOWN_STAGE_ID : 0);
         row.addTransaction(null, 0);
         return row.createInsertion(timestamp);
     }
@@ -102,8 +99,7 @@ public final class OutcomeRow {
     public static Row removeResultRows(Row row) {
         List<Outcome> outcomes = decode(row);
         Outcome first = outcomes.getFirst();
-        OutcomeRow compact = new OutcomeRow(
-                precedesEscaping(row) ? UNESCAPED_VERSION : VERSION, first.id(), first.committed(), first.stageId());
+        OutcomeRow compact = new OutcomeRow(first.id(), first.committed(), first.stageId());
         for (Outcome outcome : outcomes) {
             compact.addTransaction(
                     outcome.signature() == null ? null : outcome.signature().encode(),
@@ -117,15 +113,6 @@ public final class OutcomeRow {
         return Objects.requireNonNull(compact.createInsertion(getTimestamp(row)).newRow());
     }
 
-    /** Returns whether a release up to 0.3.0 wrote {@code row}, so that an id such as {@code order/2} may be a client's. */
-    public static boolean precedesEscaping(Row row) {
-        return getDetails(row)[0] < VERSION;
-    }
-
-    private static byte[] getDetails(Row row) {
-        return ((Bytes) Objects.requireNonNull(row.get(3))).getArray();
-    }
-
     public static long getTimestamp(Row row) {
         return row.getLong(SystemTables.OUTCOME_TIMESTAMP_COLUMN);
     }
@@ -134,10 +121,10 @@ public final class OutcomeRow {
     public static List<Outcome> decode(Row row) {
         TransactionId firstId = TransactionId.fromKeyColumns(row);
         long lastTimestamp = getTimestamp(row);
-        byte[] details = getDetails(row);
+        byte[] details = ((Bytes) Objects.requireNonNull(row.get(3))).getArray();
         ByteReader reader = new ByteReader(details);
         int version = reader.readByte();
-        if (version != VERSION && version != UNESCAPED_VERSION && version != UNSIGNED_VERSION) {
+        if (version != VERSION && version != UNSIGNED_VERSION) {
             SingleOutcome single = SINGLE_CODEC.decode(details);
             return List.of(
                     new Outcome(firstId, lastTimestamp, single.committed(), single.outputs(), single.stageId(), null));

@@ -25,30 +25,22 @@ public sealed interface TransactionId {
      *
      * <p>A pipeline numbers its transactions {@code text}, {@code text/2}, {@code text/3} and so on. Only the first of each
      * block of 64 numbers has followers, so that a look-up has to read at most two rows.
-     *
-     * <p>A client's id that ends like such a number is <em>escaped</em> by a final NUL, which no client can send, so that it
-     * differs from every later transaction of another request.
      */
     record Request(String text) implements TransactionId {
         private static final int BLOCK_SIZE = 64;
         private static final String TIMED_PREFIX = "timed:";
         private static final int MAX_TIME_DIGITS = 15;
-        private static final String ESCAPE_SUFFIX = "\0";
 
         /** Returns the id that a client wrote as {@code text}. Throws 22023 if it has the prefix of a timed id but not its form. */
         public static Request parse(String text) {
-            if (text.startsWith(TIMED_PREFIX) && new Request(text).isPermanent()) {
+            Request id = new Request(text);
+            if (text.startsWith(TIMED_PREFIX) && id.isPermanent()) {
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,
                         "request id \"" + text + "\" must have the form " + TIMED_PREFIX
                                 + "<Unix time in milliseconds>:<unique text>");
             }
-            return createNumbered(text, 1);
-        }
-
-        /** Returns the id with the text that a client knows. Releases up to 0.3.0 stored an escaped id under it. */
-        public Request removeEscape() {
-            return text.endsWith(ESCAPE_SUFFIX) ? new Request(text.substring(0, text.length() - 1)) : this;
+            return id;
         }
 
         @Override
@@ -74,16 +66,7 @@ public sealed interface TransactionId {
 
         /** Returns the id of the {@code number}-th transaction, counted from 1, of the pipeline that is named {@code text}. */
         public static Request createNumbered(String text, int number) {
-            if (number != 1) {
-                return new Request(text + "/" + number);
-            }
-            Request id = new Request(text);
-            return id.parseNumber().number() == 1 ? id : new Request(text + ESCAPE_SUFFIX);
-        }
-
-        /** Returns the id of the {@code number}-th transaction of the pipeline whose first has this id. */
-        public Request withNumber(int number) {
-            return number == 1 ? this : createNumbered(removeEscape().text(), number);
+            return new Request(number == 1 ? text : text + "/" + number);
         }
 
         @Override
@@ -123,7 +106,7 @@ public sealed interface TransactionId {
             String suffix = separatorIndex < 0 ? "" : text.substring(separatorIndex + 1);
             Integer number = suffix.startsWith("0") ? null : Ints.tryParse(suffix);
             return number == null || number < 2
-                    ? new Numbered(removeEscape().text(), 1)
+                    ? new Numbered(text, 1)
                     : new Numbered(text.substring(0, separatorIndex), number);
         }
 

@@ -54,18 +54,6 @@ class OutcomeRowTest {
     }
 
     @Test
-    void removalOfResultRowsPreservesWhetherIdsWereEscaped() {
-        // Version 9, committed, no stage, and one transaction without a signature or outputs.
-        Row earlier = Row.of("id/2", 0L, 40L, Bytes.wrap(HexFormat.of().parseHex("0901000000")));
-        Row current = OutcomeRow.createFence(new Request("id/2"), 40).newRow();
-
-        assertThat(OutcomeRow.precedesEscaping(OutcomeRow.removeResultRows(earlier)))
-                .isTrue();
-        assertThat(OutcomeRow.precedesEscaping(OutcomeRow.removeResultRows(current)))
-                .isFalse();
-    }
-
-    @Test
     void onlyACompactRecordOfAPermanentIdOutlastsTheRetention() {
         OutcomeSignature signature = OutcomeSignature.create(new long[] {-5}, null);
         for (String text : List.of("id", "timed:5:id")) {

@@ -50,8 +50,8 @@ final class ClusterOutcomeStore implements OutcomeStore {
                 }
                 return new LookUp(List.of(), false, retainedSince);
             }
-            SequencerRequest fence =
-                    new SequencerRequest.Fence(id.withNumber(committed.size() + 1), clusterSnapshot.timestamp());
+            SequencerRequest fence = new SequencerRequest.Fence(
+                    TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
             switch (services.sequencer().sendOnce(fence, cancellation)) {
                 case SequencerResponse.Done _ -> {
                     boolean isKnown = !committed.isEmpty()
@@ -63,9 +63,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     return lookUpExpired(id, cancellation);
                 }
                 case SequencerResponse.Refused(SqlError error) -> throw error.toException();
-                default ->
-                    retries.waitBeforeRetry("cannot record the outcome of request id \""
-                            + id.removeEscape().text() + "\"");
+                default -> retries.waitBeforeRetry("cannot record the outcome of request id \"" + id.text() + "\"");
             }
         }
     }
@@ -89,7 +87,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
         while (true) {
             // Most pipelines have one transaction, and doubling reads a long one in few round trips.
             List<TransactionId> ids = IntStream.rangeClosed(committed.size() + 1, 2 * committed.size() + 2)
-                    .<TransactionId>mapToObj(id::withNumber)
+                    .<TransactionId>mapToObj(number -> TransactionId.Request.createNumbered(id.text(), number))
                     .toList();
             Map<TransactionId, Outcome> outcomes =
                     openReader(ids, clusterSnapshot, cancellation).awaitOutcomesWithoutResults();

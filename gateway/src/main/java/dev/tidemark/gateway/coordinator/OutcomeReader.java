@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import com.google.common.collect.ImmutableSet;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeErrors;
@@ -26,11 +25,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /** A read of recorded outcomes from the workers. */
 final class OutcomeReader {
@@ -58,7 +55,8 @@ final class OutcomeReader {
                 continue;
             }
             if (id.isPermanent() && horizon.mayHaveMarkers()) {
-                streamMarkerIds(request).forEach(markerId -> addKey.accept(id.getOutcomeTable(), markerId.encodeKey()));
+                addKey.accept(
+                        id.getOutcomeTable(), PurgedIds.computeMarkerId(request).encodeKey());
             }
             for (TransactionId.Request rowId : listRowIds(request)) {
                 addKey.accept(id.getOutcomeTable(), rowId.encodeKey());
@@ -74,12 +72,8 @@ final class OutcomeReader {
 
     /** Returns the ids whose rows can hold the outcome of {@code id}. */
     private static List<TransactionId.Request> listRowIds(TransactionId.Request id) {
-        return ImmutableSet.of(id, id.getBlockStart(), id.removeEscape()).asList();
-    }
-
-    /** A marker does not record which release wrote its outcome, so that of the unescaped id counts too. */
-    private static Stream<TransactionId.Request> streamMarkerIds(TransactionId.Request id) {
-        return Stream.of(id, id.removeEscape()).distinct().map(PurgedIds::computeMarkerId);
+        TransactionId.Request blockStart = id.getBlockStart();
+        return blockStart.equals(id) ? List.of(id) : List.of(id, blockStart);
     }
 
     /** Returns the retained outcomes of the transactions of a session, in order, each with its row count as its only output. */
@@ -156,19 +150,11 @@ final class OutcomeReader {
     private Map<TransactionId, Outcome> decodeRows(Collection<Row> rows) {
         Map<TransactionId, Outcome> outcomes = new HashMap<>();
         rows.forEach(row -> OutcomeRow.decode(row).forEach(outcome -> outcomes.put(outcome.id(), outcome)));
-        for (Row row : rows) {
-            if (OutcomeRow.precedesEscaping(row)
-                    && TransactionId.fromKeyColumns(row) instanceof TransactionId.Request storedId) {
-                TransactionId clientId = TransactionId.Request.createNumbered(storedId.text(), 1);
-                outcomes.put(
-                        clientId, Objects.requireNonNull(outcomes.get(storedId)).withId(clientId));
-            }
-        }
         for (TransactionId id : ids) {
             if (id instanceof TransactionId.Request request
                     && id.isPermanent()
                     && !outcomes.containsKey(id)
-                    && streamMarkerIds(request).anyMatch(outcomes::containsKey)) {
+                    && outcomes.containsKey(PurgedIds.computeMarkerId(request))) {
                 throw OutcomeErrors.createTooOld(id).toException();
             }
         }

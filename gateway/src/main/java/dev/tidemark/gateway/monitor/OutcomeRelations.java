@@ -35,7 +35,8 @@ final class OutcomeRelations {
     }
 
     private List<Row> readOutcome(SystemRelations.Request request) {
-        OutcomeStore.LookUp lookUp = lookUpRequest(TransactionId.Request.parse(getId(request)), request);
+        OutcomeStore.LookUp lookUp =
+                outcomes.lookUpPipeline(TransactionId.Request.parse(getId(request)), request.getCancellation());
         List<Outcome> committed = lookUp.committed();
         Row transactions = lookUp.isKnown()
                 ? Row.of(
@@ -45,16 +46,6 @@ final class OutcomeRelations {
                 : Row.of(null, null, null);
         return List.of(formatOutcome(committed.isEmpty() ? null : committed.getFirst(), lookUp)
                 .concat(transactions));
-    }
-
-    /** Unless a client's request {@code order/2} has committed, that text also stands for the second transaction of {@code order}. */
-    private OutcomeStore.LookUp lookUpRequest(TransactionId.Request id, SystemRelations.Request request) {
-        OutcomeStore.LookUp lookUp = outcomes.lookUpPipeline(id, request.getCancellation());
-        if (!lookUp.committed().isEmpty() || id.removeEscape().equals(id)) {
-            return lookUp;
-        }
-        OutcomeStore.LookUp numbered = outcomes.lookUpPipeline(id.removeEscape(), request.getCancellation());
-        return lookUp.isKnown() || !numbered.committed().isEmpty() ? numbered : lookUp;
     }
 
     /** Another session's list is made final, because its gateway may still be running input that it has received. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the session's thread only.
  */
 final class RequestId {
-    private final TransactionId.Request firstId;
+    private final String text;
     private final boolean local;
     private int committedCount;
     private boolean coversPipeline;
@@ -44,7 +44,7 @@ final class RequestId {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "tidemark.request_id exceeds " + Limits.MAX_REQUEST_ID_BYTES + " bytes");
         }
-        this.firstId = TransactionId.Request.parse(text);
+        this.text = TransactionId.Request.parse(text).text();
         this.local = local;
         this.isAssignedInBlock = position.isInBlock();
         this.coversPipeline = !isAssignedInBlock;
@@ -53,7 +53,7 @@ final class RequestId {
     }
 
     String getText() {
-        return firstId.removeEscape().text();
+        return text;
     }
 
     void bindStatement(String statementText) {
@@ -129,6 +129,6 @@ final class RequestId {
 
     /** Returns the id of the transaction at {@code index} among those that have not committed: {@code text}, {@code text/2} and so on. */
     TransactionId.Request getId(int index) {
-        return firstId.withNumber(committedCount + index + 1);
+        return TransactionId.Request.createNumbered(text, committedCount + index + 1);
     }
 }

@@ -84,7 +84,7 @@ final class TargetOutcomes {
             if (conflict != null && conflicts.add(conflict) && outcome.committed() && isFence(conflict)) {
                 System.err.printf(
                         "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed%n",
-                        ((TransactionId.Request) outcome.id()).removeEscape().text());
+                        ((TransactionId.Request) outcome.id()).text());
             }
         }
     }

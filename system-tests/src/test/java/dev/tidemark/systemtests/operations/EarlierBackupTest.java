@@ -84,20 +84,6 @@ class EarlierBackupTest {
     }
 
     @Test
-    void unescapedIdsKeepTheirOutcomes() throws Exception {
-        try (TestCluster target = TestCluster.start(1);
-                Connection connection = target.connect()) {
-            restoreBackup("request-ids-0.3.0", target);
-            String request = formatRequest("order/2", PAYMENT + "; UPDATE payments SET amount = amount + 1");
-            executeAll(connection, request);
-            assertThat(readLong(connection, "SELECT transaction_count FROM tidemark.outcome('order/2')"))
-                    .isEqualTo(2);
-            assertRefusal(connection, formatRequest("order/3", PAYMENT), "55000");
-            assertThat(readLong(connection, "SELECT sum(amount) FROM payments")).isEqualTo(26);
-        }
-    }
-
-    @Test
     void startAwaitsTheUpgradeOfViews() throws Exception {
         try (TestCluster cluster = TestCluster.start(1);
                 AdminClient client = new AdminClient(cluster.getLocalCluster().getNode(1)::loadConfig)) {

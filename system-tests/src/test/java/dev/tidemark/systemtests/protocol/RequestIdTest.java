@@ -1,14 +1,10 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -371,49 +367,6 @@ class RequestIdTest extends ProtocolFixture {
             results.put(name, request.get());
         });
         return results;
-    }
-
-    @ParameterizedTest
-    @MethodSource("createIds")
-    void idWithNumericSuffixNamesSeparateRequest(String requestId) {
-        List<String> suffixes = new ArrayList<>(List.of("", "/2", "/3", "/4", "/2/2", "/2/3", "/65", "/66"));
-        for (int seed = 0; seed < 4; seed++) {
-            Random random = new Random(seed);
-            resetTable();
-            Map<String, Integer> transactionCounts = new TreeMap<>();
-            suffixes.forEach(suffix -> transactionCounts.put(suffix, 1 + random.nextInt(3)));
-            for (int attempt = 0; attempt < 2; attempt++) {
-                Collections.shuffle(suffixes, random);
-                for (String suffix : suffixes) {
-                    id = requestId + seed + suffix;
-                    int transactionCount = transactionCounts.get(suffix);
-                    assertThat(submit(Collections.nCopies(transactionCount, INCREMENT)
-                                            .toArray(String[]::new))
-                                    .replace("N(01000) ", ""))
-                            .as(id)
-                            .isEqualTo(SET + "C(UPDATE 1) ".repeat(transactionCount) + "Z(I)");
-                    assertThat(lookUp()).as(id).startsWith("committed," + transactionCount + ",");
-                }
-            }
-            assertThat(readTable())
-                    .isEqualTo("0="
-                            + transactionCounts.values().stream()
-                                    .mapToInt(Integer::intValue)
-                                    .sum());
-        }
-        id = requestId + "/2";
-        assertThat(lookUp()).isEqualTo("not_committed,0,{}");
-        assertThat(submit(INCREMENT)).isEqualTo(SET + "E(55000) Z(I)");
-        id = requestId;
-        assertThat(submit(INCREMENT, INCREMENT)).endsWith("E(TM004) Z(I)");
-    }
-
-    @Test
-    void lookUpOfUnsentRequestIgnoresSecondTransactionOfAnother() throws Exception {
-        id = "ambiguous";
-        submit(INCREMENT, INCREMENT);
-        id = "ambiguous/2";
-        expectFailure("K173", () -> assertThat(lookUp()).isEqualTo("not_committed,0,{}"));
     }
 
     @Test

@@ -288,13 +288,9 @@ class TransactionRulesTest extends ProtocolFixture {
         assertThat(observer.queryRow("SELECT status FROM tidemark.outcome('long/131')"))
                 .isEqualTo("not_committed");
         assertThat(client.runPipeline(pipeline.toArray(String[]::new))).isEqualTo(first);
+        assertThat(client.runPipeline("SET tidemark.request_id = 'long/7'", INCREMENT + " RETURNING v"))
+                .contains("D(7)");
         assertThat(readTable()).isEqualTo("0=130");
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(client.runPipeline("SET tidemark.request_id = 'long/7'", INCREMENT + " RETURNING v"))
-                    .as("a separate request")
-                    .contains("D(131)");
-        }
-        assertThat(readTable()).isEqualTo("0=131");
     }
 
     @Test
