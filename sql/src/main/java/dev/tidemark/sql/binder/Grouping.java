@@ -137,7 +137,12 @@ final class Grouping {
                     .map(TableDefinition.UniqueConstraint::columns)
                     .findFirst()
                     .orElse(scan.table().primaryKey());
-            return scan.columns().contains(column) && keysByExpression.values().containsAll(scan.getColumns(key));
+            boolean isDetermined =
+                    scan.columns().contains(column) && keysByExpression.values().containsAll(scan.getColumns(key));
+            if (isDetermined) {
+                context.getSchemaTracker().notePrimaryKey(scan.table().id());
+            }
+            return isDetermined;
         }
         return Relations.getInputs(relation).stream().anyMatch(child -> isDeterminedByKeys(child, column));
     }

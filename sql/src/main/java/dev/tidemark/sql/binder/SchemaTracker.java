@@ -16,6 +16,7 @@ public final class SchemaTracker implements RelationResolver {
     private final Catalog catalog;
     private final Set<Integer> wholeRowTableIds = new TreeSet<>();
     private final Set<Integer> regclassIds = new TreeSet<>();
+    private final Set<Integer> primaryKeyTableIds = new TreeSet<>();
     /** The fields of each table in a FROM clause whose columns no enclosing subquery has fixed yet, with the table's id. */
     private final List<Map.Entry<List<Scope.Field>, Integer>> openTables = new ArrayList<>();
 
@@ -51,7 +52,11 @@ public final class SchemaTracker implements RelationResolver {
     }
 
     public SchemaReferences getReferences() {
-        return new SchemaReferences(wholeRowTableIds, regclassIds);
+        return new SchemaReferences(wholeRowTableIds, regclassIds, primaryKeyTableIds);
+    }
+
+    void notePrimaryKey(int tableId) {
+        primaryKeyTableIds.add(tableId);
     }
 
     void noteTable(int tableId, List<Scope.Field> fields) {

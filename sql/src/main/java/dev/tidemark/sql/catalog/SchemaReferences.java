@@ -1,11 +1,20 @@
 package dev.tidemark.sql.catalog;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of other relations' definitions that a view's plan has as constants, and that therefore must not change while it exists.
  *
  * @param wholeRowTableIds the tables whose lists of columns it has, through a whole-row reference
  * @param regclassIds the relations whose names it has, through a {@code regclass} literal
+ * @param primaryKeyTableIds the tables whose primary keys determine its ungrouped columns, or null if release 0.3.0 stored it
  */
-public record SchemaReferences(Set<Integer> wholeRowTableIds, Set<Integer> regclassIds) {}
+public record SchemaReferences(
+        Set<Integer> wholeRowTableIds,
+        Set<Integer> regclassIds,
+        @Nullable Set<Integer> primaryKeyTableIds) {
+    public boolean usesPrimaryKey(int tableId) {
+        return primaryKeyTableIds != null && primaryKeyTableIds.contains(tableId);
+    }
+}

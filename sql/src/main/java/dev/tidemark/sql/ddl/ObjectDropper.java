@@ -76,7 +76,10 @@ final class ObjectDropper {
     }
 
     private void dropDependents(int id, String description, boolean cascade) {
-        List<ViewDefinition> dependents = catalog.findDependents(id);
+        dropDependents(catalog.findDependents(id), description, cascade);
+    }
+
+    void dropDependents(List<ViewDefinition> dependents, String description, boolean cascade) {
         if (!cascade && !dependents.isEmpty()) {
             throw SqlError.of(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

@@ -118,7 +118,7 @@ final class TableEditor {
         switch (alteration) {
             case Definition.Constraint constraint -> addConstraint(constraint);
             case Definition.AddColumn add -> addColumn(add, context);
-            case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists());
+            case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists(), drop.cascade());
             case Definition.DropColumn drop -> dropColumn(drop);
             case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
             case Definition.RestartIdentity restart ->
@@ -484,8 +484,7 @@ final class TableEditor {
                         .withConstraintName(name));
     }
 
-    private void dropConstraint(String name, boolean ifExists) {
-
+    private void dropConstraint(String name, boolean ifExists, boolean cascade) {
         if (!hasConstraint(name)) {
             catalog.reportConflict(
                     ifExists,
@@ -500,6 +499,14 @@ final class TableEditor {
                     .filter(check -> !check.name().equals(name))
                     .toList()));
         } else {
+            if (table.uniqueConstraints().stream()
+                    .anyMatch(key -> key.primary() && key.name().equals(name))) {
+                List<ViewDefinition> dependents = catalog.findDependents(table.id()).stream()
+                        .filter(view -> view.schemaReferences() != null
+                                && view.schemaReferences().usesPrimaryKey(table.id()))
+                        .toList();
+                new ObjectDropper(catalog, binder).dropDependents(dependents, "constraint " + name, cascade);
+            }
             dropIndex(name);
         }
     }

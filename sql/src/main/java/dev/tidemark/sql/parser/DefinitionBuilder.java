@@ -281,7 +281,8 @@ final class DefinitionBuilder {
                         buildColumn(add.columnDefinition(), constraints), constraints, add.ifNotExists() != null);
             }
             case DropConstraintContext drop ->
-                new Definition.DropConstraint(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+                new Definition.DropConstraint(
+                        Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
             case SqlParser.DropColumnContext drop ->
                 new Definition.DropColumn(
                         Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);

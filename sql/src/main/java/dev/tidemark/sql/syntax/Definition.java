@@ -112,7 +112,7 @@ public sealed interface Definition extends StatementNode {
     record AddColumn(ColumnSpecification column, List<Constraint> constraints, boolean ifNotExists)
             implements Alteration {}
 
-    record DropConstraint(String name, boolean ifExists) implements Alteration {}
+    record DropConstraint(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 

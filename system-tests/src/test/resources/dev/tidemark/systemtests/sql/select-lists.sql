@@ -39,6 +39,13 @@ ALTER TABLE carriers ADD PRIMARY KEY (id)
 INSERT INTO carriers VALUES (1, 'a'), (2, 'a')
 SELECT c.id, c.name, count(*) FROM carriers c JOIN loads ON dock = c.id GROUP BY c.id
 SELECT id, name FROM carriers GROUP BY name
+CREATE VIEW carrier_names AS SELECT id, name FROM carriers GROUP BY id
+CREATE VIEW carrier_counts AS SELECT id, count(name) FROM carriers GROUP BY id
+ALTER TABLE carriers DROP CONSTRAINT carriers_pkey
+ALTER TABLE carriers DROP CONSTRAINT carriers_pkey CASCADE
+SELECT * FROM carrier_names
+SELECT * FROM carrier_counts
+ALTER TABLE carriers ADD PRIMARY KEY (id)
 CREATE /* Tidemark only */ MATERIALIZED VIEW dock_totals AS SELECT dock, sum(coalesce(y, (SELECT c.id + 10 / c.id FROM carriers c WHERE c.id = dock))), count(CASE WHEN x > 1 THEN (SELECT 10 / l.x FROM loads l WHERE l.id = loads.dock) END) FROM loads GROUP BY dock
 SELECT * FROM dock_totals
 CREATE /* Tidemark only */ MATERIALIZED VIEW dock_sums AS SELECT dock, sum(coalesce(y, (SELECT l.x + l.id FROM loads l WHERE l.id = loads.dock))) FROM loads GROUP BY dock
