@@ -29,6 +29,9 @@ final class AggregateFunctions {
             return null;
         }
         boolean average = call.function().equals("avg");
+        if (!average && sum.countNegativeZeros() == count) {
+            return -0.0;
+        }
         try {
             return switch (call.type().kind()) {
                 case NUMERIC -> average ? Numerics.divide(sum.toDecimal(), BigDecimal.valueOf(count)) : sum.toDecimal();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each value maps to a sparse vector of integers, and the vectors are added. An integer is its own total. A numeric
  * adds its unscaled value and a count under its scale, so the scale of the result follows retractions too. A double adds
- * its mantissa to fixed-point limbs, and the result is rounded once. Non-finite doubles and errors are counted.
+ * its mantissa to fixed-point limbs, and the result is rounded once. Non-finite doubles, negative zeros and errors are counted.
  */
 public final class ExactSum {
     private static final int KIND_COUNT = 4;
@@ -34,6 +34,7 @@ public final class ExactSum {
     private static final long NEGATIVE_INFINITY_COUNT = SPECIAL + 2 * KIND_COUNT;
     private static final long MONTHS = SPECIAL + 3 * KIND_COUNT;
     private static final long DAYS = SPECIAL + 4 * KIND_COUNT;
+    private static final long NEGATIVE_ZERO_COUNT = SPECIAL + 5 * KIND_COUNT;
 
     private static final int LIMB_BITS = 32;
     private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
@@ -160,6 +161,10 @@ public final class ExactSum {
         return units.signum() * result;
     }
 
+    public long countNegativeZeros() {
+        return getAmount(NEGATIVE_ZERO_COUNT).longValue();
+    }
+
     /** Returns the sum of intervals, and throws {@link ArithmeticException} if a field overflows. */
     public Interval toInterval() {
         return new Interval(getAmount(MONTHS).intValueExact(), getAmount(DAYS).intValueExact(), total.toLong());
@@ -169,6 +174,10 @@ public final class ExactSum {
         if (!Double.isFinite(number)) {
             long infinity = number > 0 ? POSITIVE_INFINITY_COUNT : NEGATIVE_INFINITY_COUNT;
             getComponent(Double.isNaN(number) ? NAN_COUNT : infinity).add(1, diff);
+            return;
+        }
+        if (Double.compare(number, -0.0) == 0) {
+            getComponent(NEGATIVE_ZERO_COUNT).add(1, diff);
             return;
         }
         int exponent = Math.max(Math.getExponent(number), Double.MIN_EXPONENT) - MANTISSA_BITS;

@@ -168,3 +168,5 @@ EXECUTE departure(1)
 RESET TimeZone
 CREATE TABLE labels (code text CHECK ((regexp_match(code, '^(?:(a)|b)+$'))[1] = 'a'))
 INSERT INTO labels VALUES ('ba')
+SELECT k, sum(x)::text, sum(x::float8)::text, avg(x)::text FROM (VALUES (1, '-0'::real), (1, NULL), (1, '-0'), (2, '-0'), (2, 0)) v (k, x) GROUP BY k
+SELECT k, (sum(x) OVER (ORDER BY k))::text FROM (VALUES (1, '-0'::float8), (2, 0)) v (k, x)
