@@ -8,4 +8,9 @@
 
 **Fix.** That list has a position of its own among the named columns. `PlanDependencies` ends the subscription with 40001, and `RetiredNames` refuses a start before the change with 72000.
 
-**Test.** `CatalogChangeTest.subscriptionToWholeRowsDoesNotCrossAChangeOfColumns`.
+The first fix missed a `*` in a subquery, natural joins and column aliases; its tester, a model, found the first two. Their running plans stay valid, but the text means something else when it is planned
+again, so only a resumption is refused.
+
+**Cost.** That refusal covers every table of the query, and a harmless `EXISTS (SELECT * ...)`.
+
+**Tests.** `subscriptionToWholeRowsDoesNotCrossAChangeOfColumns` and `subscriptionDoesNotResumeWithOtherImplicitColumns` in `CatalogChangeTest`.

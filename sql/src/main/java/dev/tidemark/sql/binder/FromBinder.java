@@ -53,7 +53,12 @@ final class FromBinder {
     /** {@code lateralFields} are those of the preceding items. */
     private Source bindItem(FromNode node, List<Scope.Field> lateralFields) {
         return context.getPlanning().runNested(() -> switch (node) {
-            case FromNode.Table table -> applyAlias(bindRelation(table.name()), table.alias());
+            case FromNode.Table table -> {
+                if (table.alias() != null && !table.alias().columnNames().isEmpty()) {
+                    context.getSchemaTracker().noteImplicitColumns(table);
+                }
+                yield applyAlias(bindRelation(table.name()), table.alias());
+            }
             case FromNode.Derived derived ->
                 applyAlias(
                         createSource(

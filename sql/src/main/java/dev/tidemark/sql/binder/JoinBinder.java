@@ -67,6 +67,9 @@ final class JoinBinder {
                             binder.bindCondition(join.condition(), "JOIN/ON")),
                     fields);
         }
+        if (join.natural()) {
+            context.getSchemaTracker().noteImplicitColumns(join);
+        }
         List<String> names = join.natural()
                 ? getNames(left).stream().filter(getNames(right)::contains).toList()
                 : join.usingColumns();

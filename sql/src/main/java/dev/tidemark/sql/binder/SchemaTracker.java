@@ -1,10 +1,12 @@
 package dev.tidemark.sql.binder;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.function.RelationResolver;
+import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ public final class SchemaTracker implements RelationResolver {
     private final Set<Integer> primaryKeyTableIds = new TreeSet<>();
     /** The fields of each table in a FROM clause whose columns no enclosing subquery has fixed yet, with the table's id. */
     private final List<Map.Entry<List<Scope.Field>, Integer>> openTables = new ArrayList<>();
+
+    /** The syntax that selects columns without naming them: stars, natural joins and lists of aliases. */
+    private final Set<Object> implicitColumnNodes = Sets.newIdentityHashSet();
 
     private boolean readsNames;
     private boolean looksUpNames;
@@ -53,6 +58,18 @@ public final class SchemaTracker implements RelationResolver {
 
     public SchemaReferences getReferences() {
         return new SchemaReferences(wholeRowTableIds, regclassIds, primaryKeyTableIds);
+    }
+
+    void noteImplicitColumns(Object node) {
+        implicitColumnNodes.add(node);
+    }
+
+    /** Returns whether the text of {@code query} can give other rows, with the same result columns, once a table has gained or lost a column. */
+    public boolean dependsOnColumnLists(QueryNode query) {
+        long resultStarCount = query.body() instanceof QueryNode.Select select
+                ? select.items().stream().filter(implicitColumnNodes::contains).count()
+                : 0;
+        return implicitColumnNodes.size() > resultStarCount;
     }
 
     void notePrimaryKey(int tableId) {

@@ -30,13 +30,15 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
                                     ? binder.getScope().resolveField(reference).origin()
                                     : Origin.NONE);
                 }
-                case QueryNode.AllColumns all ->
+                case QueryNode.AllColumns all -> {
+                    binder.getContext().getSchemaTracker().noteImplicitColumns(all);
                     binder.getScope().expandStar(all.relationName()).forEach(field -> {
                         binder.getContext().noteReference(field.column());
                         names.add(field.name());
                         outputs.add(field.column());
                         origins.add(field.origin());
                     });
+                }
             }
             checkColumnCount(outputs.size());
         }

@@ -32,7 +32,7 @@ public final class PlanDependencies {
             TableDefinition table = original.getTable(id);
             TableDefinition current = catalog.getTable(id);
             positions.stream()
-                    .filter(position -> position != RetiredNames.COLUMN_LIST_POSITION)
+                    .filter(position -> position >= 0)
                     .forEach(position -> checkColumn(
                             table,
                             table.columns().get(position),

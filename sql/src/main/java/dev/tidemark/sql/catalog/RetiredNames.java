@@ -19,6 +19,9 @@ public final class RetiredNames {
     /** Among the positions of named columns, stands for the table's list of columns, which a whole-row reference depends on. */
     public static final int COLUMN_LIST_POSITION = -1;
 
+    /** The same for a text that depends on that list, although its plan stays valid when the list changes. */
+    public static final int INITIAL_COLUMN_LIST_POSITION = -2;
+
     /** No identifier is empty. */
     private static final String COLUMN_LIST_NAME = "";
 
@@ -118,7 +121,7 @@ public final class RetiredNames {
                 names.add(new Name(NO_TABLE, table.name()));
                 positions.forEach(position -> names.add(new Name(
                         id,
-                        position == COLUMN_LIST_POSITION
+                        position < 0
                                 ? COLUMN_LIST_NAME
                                 : table.columns().get(position).name())));
             }
@@ -130,7 +133,7 @@ public final class RetiredNames {
         long retiredTimestamp = catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE);
         if (timestamp < retiredTimestamp) {
             String subject = name.name().equals(COLUMN_LIST_NAME)
-                    ? "a whole-row reference"
+                    ? "a table's list of columns"
                     : "the %s name \"%s\"".formatted(name.tableId() == NO_TABLE ? "relation" : "column", name.name());
             throw new SqlException(
                     errorState,

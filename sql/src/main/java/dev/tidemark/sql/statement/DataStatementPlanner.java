@@ -56,8 +56,11 @@ final class DataStatementPlanner {
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
         Map<Integer, Set<Integer>> namedColumns = context.getNamedColumns();
-        if (action instanceof Action.Subscribe) {
+        if (statement instanceof DataStatement.Subscribe subscribe) {
             // Its retractions must match rows that were sent under an earlier catalog.
+            if (!subscribe.snapshot() && context.getSchemaTracker().dependsOnColumnLists(subscribe.query())) {
+                namedColumns.values().forEach(positions -> positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION));
+            }
             for (int tableId : context.getSchemaTracker().getReferences().wholeRowTableIds()) {
                 if (namedColumns.get(tableId) instanceof Set<Integer> positions) {
                     positions.add(RetiredNames.COLUMN_LIST_POSITION);

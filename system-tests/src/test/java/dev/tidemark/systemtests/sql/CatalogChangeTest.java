@@ -202,6 +202,28 @@ class CatalogChangeTest extends ThreeNodeFixture {
                 .hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(q) FROM (SELECT * FROM racks) q",
+                "SELECT id FROM racks NATURAL JOIN (SELECT 1 AS id, 5 AS dock) q",
+                "SELECT b FROM racks r(a, b)"
+            })
+    void subscriptionDoesNotResumeWithOtherImplicitColumns(String query) throws SQLException {
+        executeAll(
+                session,
+                "DROP TABLE IF EXISTS racks",
+                "CREATE TABLE racks (id int PRIMARY KEY, lane int, depth int)",
+                "INSERT INTO racks VALUES (1, 2, 3)");
+        long earlierTimestamp = readLatestTimestamp(session);
+        executeAll(migrator, "ALTER TABLE racks DROP lane, ADD dock int DEFAULT 4");
+        String range = " AS OF " + earlierTimestamp + " UP TO " + readLatestTimestamp(session);
+        assertFails("SUBSCRIBE (" + query + ") WITH (snapshot false)" + range, "72000");
+        assertThat(listRows(session, "SUBSCRIBE (" + query + ")" + range)).hasSameSizeAs(listRows(session, query));
+        assertThat(listRows(session, "SUBSCRIBE racks WITH (snapshot false)" + range))
+                .isEmpty();
+    }
+
     private void assertFails(String sql, String sqlState) {
         assertThatThrownBy(() -> listRows(session, sql))
                 .isInstanceOfSatisfying(
