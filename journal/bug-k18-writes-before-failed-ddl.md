@@ -16,8 +16,8 @@ other DDL takes the catalog's version, the step is removed from the workspace an
 Checking the statement first and committing afterwards was rejected, because a timeout or a concurrent write could still fail it in between.
 
 Two limits remain. A step that has written to a stage cannot be removed, so beside other DDL the pipeline gets 40001. Writes of more than
-500,000 rows or 64 MiB cannot be read inside their transaction; before DDL that reads rows they still commit first, once the statement is
-valid for the catalog, because refusing it would break scripts that load and then constrain a table.
+500,000 rows or 64 MiB leave the memory, so outside a block they also go to a temporary file, which the step scans (`SpilledWrites`). A step that
+looks rows up, as a join does, would scan it once for each batch of keys. Before such a step, or if the file fails, the writes still commit first.
 
 ## Test
 

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where the change sets of a transaction live. They start in memory and travel in the commit request. Once they
@@ -32,6 +33,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private long retractedBytes;
 
     private SizeBudget requestBudget;
+    private @Nullable SpilledWrites spilledWrites;
     private boolean prefetching;
     private boolean staged;
     private boolean complete;
@@ -48,6 +50,17 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     boolean isStaged() {
         return staged;
+    }
+
+    void enableSpilling() {
+        if (spilledWrites == null) {
+            spilledWrites = new SpilledWrites(host);
+        }
+    }
+
+    @Nullable
+    SpilledWrites getSpilledWrites() {
+        return spilledWrites;
     }
 
     /** Notes that no statement will be added. */
@@ -142,6 +155,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         stageUpdate(statement, update);
         if (statement.isOnlyStaged()) {
+            spillUpdate(statement, update);
             sendUpdates();
             return;
         }
@@ -153,10 +167,19 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         if ((retentionBudget.isExceeded() && !prefetching && !statement.isCatchingUp())
                 || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
                 || (complete && statement == statements.getLast())) {
-            forEachUpdate(List.of(statement), released -> memory.addBytes(-estimateBytes(released)));
+            forEachUpdate(List.of(statement), released -> {
+                memory.addBytes(-estimateBytes(released));
+                spillUpdate(statement, released);
+            });
             statement.releaseUpdates();
         }
         memory.awaitCapacity();
+    }
+
+    private void spillUpdate(LiveStatement statement, TableUpdate update) {
+        if (spilledWrites != null && !complete) {
+            spilledWrites.addUpdate(statement, update);
+        }
     }
 
     private void sendUpdates() {

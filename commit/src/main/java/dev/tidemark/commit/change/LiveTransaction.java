@@ -44,6 +44,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     private boolean hasDeferredProbes;
     private boolean complete;
+    private boolean readsSpilledWrites;
 
     /**
      * Starts without statements.
@@ -69,6 +70,18 @@ public final class LiveTransaction implements AutoCloseable {
             probeKeysBefore(statements.size());
         }
         statements.add(statement);
+    }
+
+    /** Makes the blind writes that outgrow the memory from now on keep their rows in temporary files. */
+    public void enableSpilling() {
+        router.enableSpilling();
+    }
+
+    /** Lets further statements read those files, each read by a scan. Returns false if the rows of a write are missing. */
+    public boolean tryReadingSpilledWrites() {
+        readsSpilledWrites =
+                router.getSpilledWrites() instanceof SpilledWrites spilled && spilled.coversStatements(statements);
+        return readsSpilledWrites;
     }
 
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
@@ -435,6 +448,9 @@ public final class LiveTransaction implements AutoCloseable {
     public void close() {
         statements.forEach(LiveStatement::close);
         streamedQueries.close();
+        if (router.getSpilledWrites() instanceof SpilledWrites spilled) {
+            spilled.close();
+        }
     }
 
     private void hydrateIfNecessary(LiveStatement statement) {
@@ -527,6 +543,10 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private DataSource createSource(DataSource committed, Overlay previous) {
-        return new OverlaySource(committed, catalog, timestamp, overlay, previous);
+        DataSource base = readsSpilledWrites
+                ? Objects.requireNonNull(router.getSpilledWrites())
+                        .createSource(committed, statements.subList(0, succeededCount))
+                : committed;
+        return new OverlaySource(base, catalog, timestamp, overlay, previous);
     }
 }

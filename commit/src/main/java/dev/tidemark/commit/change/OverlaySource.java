@@ -107,7 +107,8 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
 
     private TableDefinition getReadableTable(ReadSpec spec) {
         TableDefinition table = catalog.getTable(spec.tableId());
-        if (!current.isReadable(table.id())) {
+        if (!current.isReadable(table.id())
+                && !(committed instanceof SpilledWrites.Source spilled && spilled.coversTable(table.id()))) {
             throw SqlError.of(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
                             "cannot read table \"" + table.name() + "\" in a transaction that has written more than "

@@ -38,6 +38,7 @@ final class ClusterTransaction implements Transaction {
     private final IntList writeIndexes = new IntArrayList(0);
 
     private boolean atomic;
+    private boolean expectsDdl;
     private @Nullable LockSet locks;
     /** Why the earlier queries cannot be validated. The transaction can go on reading, but cannot commit a write. */
     private @Nullable SqlError validationError;
@@ -183,6 +184,9 @@ final class ClusterTransaction implements Transaction {
         Workspace current = openWorkspace();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
+        if (expectsDdl) {
+            live.enableSpilling();
+        }
         boolean areKeysChecked = evaluateNext(current, statement, () -> {
             LiveStatement write = live.getStatements().get(index);
             if (write.readsTables()) {
@@ -287,6 +291,11 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void enableAtomicMode() {
         atomic = true;
+    }
+
+    @Override
+    public void expectDdl() {
+        expectsDdl = true;
     }
 
     @Override

@@ -135,6 +135,11 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public void expectDdl() {
+        delegate.expectDdl();
+    }
+
+    @Override
     public void lockRows(LockingClauses clauses, Cancellation cancellation) {
         delegate.lockRows(clauses, cancellation);
     }

@@ -68,6 +68,9 @@ public interface Transaction extends AutoCloseable {
     /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
     void enableAtomicMode();
 
+    /** Declares that DDL may follow the next buffered writes, and must then read their rows however many they are. */
+    default void expectDdl() {}
+
     /** Ends a transaction, but not a unit of commit, with the last buffered write. */
     void endBufferedTransaction(TransactionId id);
 

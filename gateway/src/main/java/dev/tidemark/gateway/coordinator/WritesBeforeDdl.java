@@ -5,6 +5,9 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,23 @@ public final class WritesBeforeDdl {
         statementCount = workspace.getLive().getStatements().size();
     }
 
-    /** Returns whether a write was too large to keep its rows, so that the DDL statement cannot read them. */
-    public boolean hasUnreadableWrite() {
+    /** Makes the rows of the writes visible to {@code stepWrites}, which are planned for {@code catalog}, or returns false. */
+    public boolean tryExposeRows(List<Statement> stepWrites, Catalog catalog) {
+        if (stepWrites.isEmpty() || !hasUnreadableWrite()) {
+            return true;
+        }
+        // Each batch of look-ups would scan all spilled rows.
+        boolean looksUpRows = stepWrites.stream()
+                .anyMatch(write -> Plans.containsNode(
+                        write.planner().apply(catalog).getPlan().source(),
+                        node -> node instanceof Plan.Join
+                                || node instanceof Plan.ViewScan
+                                || node instanceof Plan.TopK));
+        return !looksUpRows && workspace.getLive().tryReadingSpilledWrites();
+    }
+
+    /** Returns whether a write was too large to keep its rows in memory. */
+    private boolean hasUnreadableWrite() {
         LiveTransaction live = workspace.getLive();
         return live.isStaged()
                 && live.getStatements().stream()

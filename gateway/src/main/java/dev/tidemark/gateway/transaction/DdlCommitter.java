@@ -90,14 +90,14 @@ public final class DdlCommitter {
             boolean completesStatement,
             Cancellation cancellation) {
         if (completesStatement && earlier != null) {
-            if (writes.isEmpty() || !earlier.writes().hasUnreadableWrite()) {
+            if (earlier.writes().tryExposeRows(writes, catalog)) {
                 return commitWithEarlierWrites(
                         earlier,
                         new CatalogChange(catalog, writes, allocateId(requestId), digest, rebaser),
                         cancellation);
             }
             // The statement could not read them, and refusing it would fail every script that loads a table and then
-            // constrains it.
+            // joins it.
             commitEarlierWrites();
             return null;
         }

@@ -86,6 +86,10 @@ final class OpenTransaction {
         transaction.enableAtomicMode();
     }
 
+    void expectDdl() {
+        transaction.expectDdl();
+    }
+
     void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
         transaction.recordPlanningError(error, planner, getCancellation());
     }

@@ -306,6 +306,10 @@ final class StatementRunner {
         }
     }
 
+    void expectDdl() {
+        getTransaction().expectDdl();
+    }
+
     void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
         getTransaction().recordPlanningError(error, planner);
     }

@@ -219,11 +219,18 @@ public final class TransactionMachine {
     /** Answers all queued statements before the end of the pipeline. */
     public void flushResults() {
         commitReadDependentWrites();
-        runner.bufferQueue(atomic);
+        bufferQueue();
     }
 
     /** Evaluates the COPY that was just queued, because it must read its data before the session reads another message. */
     public void bufferCopy() {
+        bufferQueue();
+    }
+
+    private void bufferQueue() {
+        if (state == State.SPLIT && queue.hasWrites()) {
+            runner.expectDdl();
+        }
         runner.bufferQueue(atomic);
     }
 

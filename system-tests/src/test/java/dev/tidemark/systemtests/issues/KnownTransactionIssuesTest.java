@@ -55,8 +55,12 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
 
     @Test
     void largeBlindWriteRollsBackWithTheFailedDdlAfterIt() throws Exception {
-        assertThatThrownBy(() -> executeAll(client, formatLoad(510_000) + "; ALTER TABLE parcels ADD CHECK (id > 1)"))
-                .hasFieldOrPropertyWithValue("SQLState", "23514");
+        assertThatThrownBy(
+                        () -> executeAll(
+                                client,
+                                formatLoad(510_000)
+                                        + "; CREATE TABLE ratios AS SELECT p.id / trips AS n FROM parcels p JOIN trucks t ON t.id = truck_id"))
+                .hasFieldOrPropertyWithValue("SQLState", "22012");
         long rowCount = readLong(other, "SELECT count(*) FROM parcels");
 
         expectFailure("K18", () -> assertThat(rowCount).isZero());

@@ -82,6 +82,29 @@ class WritesBeforeDdlTest extends ProtocolFixture {
                 .endsWith("C(DROP TABLE) Z(I)");
     }
 
+    @ParameterizedTest
+    @CsvSource({"ALTER TABLE docks ADD CHECK (id < 510000), 23514", "CREATE UNIQUE INDEX ON docks (code), 23505"})
+    void spilledWriteRollsBackWithFailedStatement(String ddl, String sqlState) {
+        assertThat(client.runPipeline(formatLoad(510_000), "INSERT INTO docks VALUES (0, 1)", ddl))
+                .endsWith("C(INSERT 0 1) E(" + sqlState + ") Z(I)");
+        assertThat(observer.queryRow("SELECT count(*) FROM docks")).isEqualTo("0");
+    }
+
+    @Test
+    void statementReadsCommittedAndSpilledRowsOnce() {
+        String totals = "SELECT count(*), sum(code), min(code), max(id) FROM docks WHERE id <> 7";
+        client.runQuery("INSERT INTO docks VALUES (-2, -2)");
+        assertThat(client.runPipeline(
+                        "INSERT INTO docks VALUES (-1, -1)",
+                        formatLoad(510_000),
+                        "INSERT INTO docks VALUES (0, 1)",
+                        "CREATE TABLE copied AS " + totals))
+                .doesNotContain("E(");
+        assertThat(observer.queryRow("SELECT * FROM copied"))
+                .startsWith("510002,")
+                .isEqualTo(observer.queryRow(totals));
+    }
+
     @Test
     void commitsBeforeStatementThatChangesNothing() {
         assertThat(client.runPipeline("SELECT count(*) FROM docks", formatLoad(2), "DROP TABLE IF EXISTS missing"))
