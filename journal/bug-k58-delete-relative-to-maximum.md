@@ -14,7 +14,8 @@ join and the right input of the other kinds, in writes only.
 
 **What remains.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
 a further join, still joins all matches again. Only a reservation of several seconds, in effect a table lock, would commit it. It now gets 40001
-after 12 consecutive catch-ups of over 500 ms.
+after 12 consecutive catch-ups of over 500 ms. An independent tester, a model, noted that this limit also
+failed sweeps that converge slowly, so the count restarts whenever they have become 10% shorter.
 
 **Cost.** The first change of a join key reads and sorts its matches once. Nine sweeps of 300,000 rows beside 60 writers, with three nodes on four
 cores of a shared machine, took 2.4 to 13.5 s and one reservation each, which deferred 40 to 61 commits. A sampled writer's longest statement

@@ -21,8 +21,11 @@ final class ReservationPolicy {
     /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
     private static final int MAX_SKIPPED_COUNT = 8;
 
-    /** A large transaction fails after this many consecutive catch-ups that outlast the longest reservation, if one of them had one. */
+    /** A large transaction fails after this many consecutive catch-ups that outlast the longest reservation and do not get shorter, if one of them had one. */
     private static final int MAX_SLOW_COUNT = 12;
+
+    /** A catch-up below this share of the first counted one's duration restarts that count. */
+    private static final double CONVERGING_RATIO = 0.9;
 
     /** After this many requests with an outdated catalog, the round asks to defer other DDL. */
     private static final int MAX_UNRESERVED_CATALOG_MISMATCH_COUNT = 2;
@@ -35,6 +38,7 @@ final class ReservationPolicy {
     private int grantedCount;
     private int skippedCount;
     private int slowCount;
+    private long firstSlowMicros;
     private int catalogMismatchCount;
     private boolean hasOutlastedReservation;
     private boolean isReserved;
@@ -47,6 +51,10 @@ final class ReservationPolicy {
     ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
         long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
         boolean isSlow = !isSmall && catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS;
+        if (slowCount == 0 || catchUpMicros < CONVERGING_RATIO * firstSlowMicros) {
+            slowCount = 0;
+            firstSlowMicros = catchUpMicros;
+        }
         slowCount = isSlow ? slowCount + 1 : 0;
         hasOutlastedReservation = isSlow && (hasOutlastedReservation || isReserved);
         isReserved = false;

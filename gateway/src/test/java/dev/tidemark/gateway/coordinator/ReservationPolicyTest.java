@@ -17,6 +17,12 @@ class ReservationPolicyTest {
     }
 
     @Test
+    void largeTransactionWhoseCatchUpsGetShorterGetsAllReservations() {
+        assertThat(countReservations(attempt -> (long) (10 * SLOW_NANOS * Math.pow(0.97, attempt)), false))
+                .isEqualTo(25);
+    }
+
+    @Test
     void otherTransactionsGetAllReservations() {
         assertThat(countReservations(attempt -> attempt % 2 == 0 ? FAST_NANOS : SLOW_NANOS, false))
                 .isEqualTo(25);
