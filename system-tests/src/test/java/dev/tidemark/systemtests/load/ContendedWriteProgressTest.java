@@ -12,6 +12,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +85,36 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
                                 connection,
                                 "SELECT count(DISTINCT earlier_count) FROM payments WHERE charge_id = (SELECT max(id) FROM charges)"))
                 .isEqualTo(SESSION_COUNT);
+    }
+
+    @Test
+    void writesThatReadViewWithManyMaximaCommitBesideWriters() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE prices (id int PRIMARY KEY, region int, " + listColumns("price%d int") + ")",
+                "CREATE TABLE reports (region int, price int)",
+                "INSERT INTO prices SELECT n, mod(n, 3), " + listColumns("n + %d") + " FROM generate_series(0, 149) n",
+                "CREATE MATERIALIZED VIEW maxima AS SELECT region, " + listColumns("max(price%1$d) AS price%1$d")
+                        + " FROM prices GROUP BY 1");
+        RepeatedStatements.startSessions(
+                openConnections(150),
+                Duration.ofMillis(100),
+                index -> "UPDATE prices SET " + listColumns("price%d = 1000 * random()") + " WHERE id = " + index);
+        String insert = "INSERT INTO reports SELECT region, price0 FROM maxima";
+        List<CompletableFuture<String>> outcomes = openConnections(200).stream()
+                .map(session -> CompletableFuture.supplyAsync(
+                        () -> executeForOutcome(session, "SET statement_timeout = '10s'", insert, insert),
+                        Thread::startVirtualThread))
+                .toList();
+
+        allowFailure(
+                "K112",
+                () -> assertThat(outcomes.stream().map(CompletableFuture::join).distinct())
+                        .containsOnly(SUCCESS));
+    }
+
+    private static String listColumns(String template) {
+        return IntStream.range(0, 7).mapToObj(template::formatted).collect(Collectors.joining(", "));
     }
 
     private void createEvents() throws SQLException {
