@@ -73,11 +73,18 @@ final class AccessControl {
 
     /** A locking read can abort other transactions, so it needs what a write needs. */
     void checkLockingRead(boolean readOnlyTransaction) {
-        if (getRole() == Role.READ_ONLY && refreshRole() == Role.READ_ONLY) {
-            throw createDenial("SELECT FOR UPDATE", Role.READ_WRITE);
+        if (getRole() == Role.READ_ONLY) {
+            checkLockingRole(services.coordinator().refreshCatalog(activity.getCancellation()));
         }
         if (readOnlyTransaction) {
             throw createReadOnlyRefusal("SELECT FOR UPDATE");
+        }
+    }
+
+    /** Throws unless the user may lock rows under {@code catalog}. */
+    void checkLockingRole(Catalog catalog) {
+        if (getRole(catalog) == Role.READ_ONLY) {
+            throw createDenial("SELECT FOR UPDATE", Role.READ_WRITE);
         }
     }
 

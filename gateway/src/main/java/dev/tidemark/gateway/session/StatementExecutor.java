@@ -256,8 +256,12 @@ final class StatementExecutor {
         };
     }
 
+    private boolean takesLocks(Portal portal) {
+        return !portal.getPlan().planned().locks().isEmpty() && machine.takesLocks();
+    }
+
     private @Nullable LockingClauses findLocking(Portal portal, StatementContext context) {
-        if (portal.getPlan().planned().locks().isEmpty() || !machine.takesLocks()) {
+        if (!takesLocks(portal)) {
             return null;
         }
         access.checkLockingRead(settings.getValues().readOnly());
@@ -389,9 +393,13 @@ final class StatementExecutor {
 
     private Statement createStatement(
             Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
+        boolean takesLocks = takesLocks(portal);
         return new Statement(
                 catalog -> {
                     access.checkRole(portal.getPlan(), catalog);
+                    if (takesLocks) {
+                        access.checkLockingRole(catalog);
+                    }
                     return portal.getExecutable(catalog, partIndex);
                 },
                 () -> portal.getPlan().planned().namedColumns(),

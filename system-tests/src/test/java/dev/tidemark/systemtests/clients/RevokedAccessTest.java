@@ -126,6 +126,15 @@ class RevokedAccessTest extends ThreeNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {DROP, DEMOTE, REPLACE})
+    void refusesToCommitALockingRead(String revocation) throws SQLException {
+        assertThat(operator.runQuery("BEGIN; SELECT id FROM orders WHERE id = 1 FOR UPDATE"))
+                .endsWith("Z(T)");
+        executeAll(administrator, revocation);
+        assertNothingCommitted(operator.runQuery("COMMIT"));
+    }
+
     @Test
     void closesASuspendedCursor() throws SQLException {
         operator.runQuery("BEGIN");
