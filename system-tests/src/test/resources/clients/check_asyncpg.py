@@ -2,12 +2,21 @@
 
 import sys
 import unittest
+from contextlib import asynccontextmanager
+from decimal import Decimal
 
 import asyncpg
 
 from sample_values import COLUMN_DEFINITIONS, ROW
 
 URL = sys.argv.pop(1)
+
+
+@asynccontextmanager
+async def begin_request(connection, request_id):
+    async with connection.transaction():
+        await connection.execute("SELECT set_config('tidemark.request_id', $1, true)", request_id)
+        yield
 
 
 class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
@@ -28,6 +37,40 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
             statement = await connection.prepare("UPDATE parcels SET weight = weight + $1 WHERE id = ANY ($2) AND now() > $3")
             self.assertEqual([parameter.name for parameter in statement.get_parameters()], ["numeric", "int4[]", "timestamptz"])
         self.assertEqual(await self.pool.execute("DELETE FROM parcels WHERE id = ANY ($1) OR weight > $2", [1, 2], 97), "DELETE 4")
+
+    async def test_committed_write_is_recognized_after_its_table_is_dropped(self):
+        create = f"CREATE TABLE resubmitted ({COLUMN_DEFINITIONS}, rounded numeric(4, 1))"
+        placeholders = ", ".join(f"${number}" for number in range(1, len(ROW) + 2))
+        insert = f"INSERT INTO resubmitted VALUES ({placeholders})"
+        row = (*ROW, Decimal("1.25"))
+
+        async def submit_request(request_id):
+            async with begin_request(connection, request_id):
+                await connection.execute("SAVEPOINT undone")
+                await connection.execute(insert.lower(), *row)
+                await connection.execute("ROLLBACK TO undone")
+                self.assertEqual(await connection.execute(insert, *row), "INSERT 0 1")
+
+        async def submit_returning(request_id):
+            async with begin_request(connection, request_id):
+                self.assertEqual(await connection.fetchval(insert + " RETURNING 7", *row), 7)
+
+        async with self.pool.acquire() as connection:
+            await connection.execute(create)
+            await submit_request("first")
+            await submit_returning("first returning")
+            await connection.execute("DROP TABLE resubmitted")
+            await connection.reload_schema_state()
+            await submit_request("first")
+            with self.assertRaisesRegex(asyncpg.PostgresError, "is already committed"):
+                await submit_returning("first returning")
+
+            await connection.execute(create)
+            await submit_request("second")
+            with self.assertRaises(asyncpg.InvalidCachedStatementError):
+                await submit_returning("second returning")
+            await submit_returning("second returning")
+            self.assertEqual(await connection.fetchval("SELECT count(*) FROM resubmitted"), 2)
 
     async def test_cursor_reads_in_batches(self):
         async with self.pool.acquire() as connection, connection.transaction():

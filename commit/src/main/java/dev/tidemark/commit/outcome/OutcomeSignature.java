@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param digests 8 bytes for each output of the outcome, or for a DDL statement as a whole. Since 0.4.0, if any output has
  *     result columns, 8 more bytes for each follow, which hash the names of its columns.
  * @param interaction present if the client received results before the commit
+ * @param parameterOids by the digest of user and text, the parameter types of the statements for which the planner inferred
+ *     one other than text. Absent if there are none, and in an outcome of a release up to 0.3.0.
  */
-public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction) {
+public record OutcomeSignature(
+        Bytes digests,
+        @Nullable Interaction interaction,
+        @Nullable Map<Long, List<Integer>> parameterOids) {
     /** Bounds the ordered undone writes of an outcome, and the unordered ones. A resubmission gets TM002 at one beyond this count. */
     public static final int MAX_UNDONE_WRITE_COUNT = 1_000;
 
@@ -53,7 +59,11 @@ public record OutcomeSignature(Bytes digests, @Nullable Interaction interaction)
         for (long digest : digests) {
             buffer.putLong(digest);
         }
-        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction);
+        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null);
+    }
+
+    public OutcomeSignature withParameterOids(Map<Long, List<Integer>> oids) {
+        return oids.isEmpty() ? this : new OutcomeSignature(digests, interaction, oids);
     }
 
     /** Returns whether {@code digest} is at {@code index}. */

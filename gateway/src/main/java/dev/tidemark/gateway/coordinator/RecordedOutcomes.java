@@ -185,9 +185,18 @@ final class RecordedOutcomes {
         long[] nameHashes = streamRecordedIndexes(startIndex, boundary)
                 .mapToLong(index -> workspace.getStatement(index).digest().hashColumnNames())
                 .toArray();
+        InferredParameterTypes types = new InferredParameterTypes();
+        streamRecordedIndexes(startIndex, boundary).forEach(index -> types.addStatement(workspace.getStatement(index)));
+        OutcomeSignature.Interaction interaction = state.getSentResults().findInteraction(boundary.id());
+        if (interaction != null) {
+            types.addAll(state.getSentResults().getUndoneTypes());
+        }
         return OutcomeSignature.create(
-                Arrays.stream(nameHashes).allMatch(hash -> hash == 0) ? digests : Longs.concat(digests, nameHashes),
-                state.getSentResults().findInteraction(boundary.id()));
+                        Arrays.stream(nameHashes).allMatch(hash -> hash == 0)
+                                ? digests
+                                : Longs.concat(digests, nameHashes),
+                        interaction)
+                .withParameterOids(types.getOidsByTextDigest());
     }
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */

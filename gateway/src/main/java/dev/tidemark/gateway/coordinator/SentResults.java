@@ -16,6 +16,7 @@ final class SentResults {
     private final List<Write> writes = new ArrayList<>();
     private final List<OutcomeSignature.UndoneWrite> undoneWrites = new ArrayList<>();
     private List<OutcomeSignature.UndoneWrite> unorderedWrites = List.of();
+    private final InferredParameterTypes undoneTypes = new InferredParameterTypes();
     private long submissionId;
     private boolean hasQueryAfterWrite;
     private @Nullable TransactionId id;
@@ -33,6 +34,7 @@ final class SentResults {
     }
 
     void addFailedWrite(Statement statement, SqlError error) {
+        undoneTypes.addStatement(statement);
         submissionId = statement.context().seed();
         addUndoneWrite(
                 undoneWrites.size(),
@@ -54,6 +56,10 @@ final class SentResults {
         return undoneWrites;
     }
 
+    InferredParameterTypes getUndoneTypes() {
+        return undoneTypes;
+    }
+
     void addQuery() {
         hasQueryAfterWrite |= !writes.isEmpty();
     }
@@ -66,6 +72,7 @@ final class SentResults {
     void rollBackTo(int writeCount) {
         while (writes.size() > writeCount) {
             Write write = writes.removeLast();
+            undoneTypes.addStatement(write.statement());
             addUndoneWrite(
                     write.undoneCount(),
                     new OutcomeSignature.UndoneWrite(

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -34,6 +35,11 @@ public record Statement(
         /** Returns a hash of only the user and the text. */
         default long hashText() {
             return getAsLong();
+        }
+
+        /** Returns the types of all parameters if the planner inferred one other than text, and otherwise none. */
+        default List<Integer> listInferredOids() {
+            return List.of();
         }
 
         /** Returns a hash of the names of the result columns in the last plan, or 0 if there are none. */

@@ -38,6 +38,8 @@ final class PreparedStatement {
     /** Null until the client has been told the columns, or has relied on them. */
     private @Nullable List<ResultColumn> pinnedColumns;
 
+    private boolean isDescribedAsPlaceholder;
+
     /** {@code literalValues} is present if {@code compiled} is the plan of {@code text} with its literals as parameters. */
     PreparedStatement(
             PlanCache planCache,
@@ -139,6 +141,9 @@ final class PreparedStatement {
                         pinnedColumns, replanned.planned().columns())) {
             throw MessageWriter.RESULT_TYPE_CHANGED.toException();
         }
+        if (isDescribedAsPlaceholder && replanned.planned().columns() != null) {
+            throw MessageWriter.RESULT_TYPE_CHANGED.toException();
+        }
         compiled = replanned;
         return replanned;
     }
@@ -166,6 +171,11 @@ final class PreparedStatement {
         return pinnedColumns == null
                 && compiled.planned().columns() != null
                 && compiled.planned().dependsOnCatalog();
+    }
+
+    /** Records a Describe. That of a placeholder reports no result columns, so a later plan must have none. */
+    void markDescribed() {
+        isDescribedAsPlaceholder = UnplannableWrites.isPlaceholder(compiled);
     }
 
     /** Returns the result columns, and makes any later plan with other columns an error. */

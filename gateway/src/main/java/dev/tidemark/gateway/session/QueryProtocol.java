@@ -106,6 +106,7 @@ final class QueryProtocol {
             if (columns != null) {
                 splitRequests.recordDescription(statement);
             }
+            statement.markDescribed();
             writer.writeParameterDescription(statement.getParameterOids());
             writer.writeRowDescription(columns, Formats.TEXT);
             return;

@@ -148,9 +148,13 @@ final class StatementPreparer {
         try {
             return planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
         } catch (SqlException e) {
-            recordFailure(parsed, StatementDigests.hashText(parsed.text()), e);
-            UnplannableWrites.checkMayBeResubmitted(resources, parsed, e);
-            return UnplannableWrites.createPlaceholder(parsed, declaredTypes);
+            HashCode textHash = StatementDigests.hashText(parsed.text());
+            recordFailure(parsed, textHash, e);
+            return UnplannableWrites.createPlaceholder(
+                    parsed,
+                    declaredTypes,
+                    UnplannableWrites.checkMayBeResubmitted(resources, parsed, e),
+                    StatementDigests.computeTextDigest(resources.activity().getLogin(), textHash));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
@@ -13,9 +15,11 @@ import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.TypeNames;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -29,26 +33,38 @@ final class UnplannableWrites {
 
     private UnplannableWrites() {}
 
-    /** Throws {@code failure}, the planning error of {@code parsed}, unless that is a write under a committed request id. */
-    static void checkMayBeResubmitted(SessionResources resources, ParsedStatement parsed, SqlException failure) {
+    /** Throws {@code failure}, the planning error of {@code parsed}, unless that is a write under a committed request id. Returns its outcome. */
+    static Outcome checkMayBeResubmitted(SessionResources resources, ParsedStatement parsed, SqlException failure) {
         TransactionId.Request id = resources.settings().peekRequestId();
         boolean isWrite =
                 (parsed.kind() == StatementKind.BLIND_WRITE || parsed.kind() == StatementKind.READ_DEPENDENT_WRITE)
                         && !(parsed.node() instanceof DataStatement.Explain);
-        if (id == null
-                || !isWrite
-                || failure.getState().isRetryable()
-                || resources
-                                .coordinator()
-                                .getOutcomes()
-                                .findCommitted(id, resources.activity().getCancellation())
-                        == null) {
+        Outcome outcome = id == null || !isWrite || failure.getState().isRetryable()
+                ? null
+                : resources
+                        .coordinator()
+                        .getOutcomes()
+                        .findCommitted(id, resources.activity().getCancellation());
+        if (outcome == null) {
             throw failure;
         }
+        return outcome;
     }
 
-    /** The placeholder has no result columns, and parameters without a declared type are text. */
-    static CompiledStatement createPlaceholder(ParsedStatement parsed, List<SqlType> declaredTypes) {
+    static boolean isPlaceholder(CompiledStatement statement) {
+        return statement.catalogVersion() == NO_CATALOG_VERSION;
+    }
+
+    /**
+     * The placeholder has no result columns. A parameter without a declared type has the one that {@code outcome} records for
+     * {@code textDigest}, or else text.
+     */
+    static CompiledStatement createPlaceholder(
+            ParsedStatement parsed, List<SqlType> declaredTypes, Outcome outcome, long textDigest) {
+        OutcomeSignature signature = outcome.signature();
+        List<Integer> oids = signature == null || signature.parameterOids() == null
+                ? List.of()
+                : signature.parameterOids().getOrDefault(textDigest, List.of());
         Action action = switch (parsed.node()) {
             case DataStatement.Truncate truncate ->
                 new Action.Truncate(Collections.nCopies(truncate.tables().size(), NO_PLAN));
@@ -60,7 +76,8 @@ final class UnplannableWrites {
                 .mapToObj(index -> index < declaredTypes.size()
                                 && !declaredTypes.get(index).equals(SqlType.UNKNOWN)
                         ? declaredTypes.get(index)
-                        : SqlType.TEXT)
+                        : Objects.requireNonNullElse(
+                                index < oids.size() ? TypeNames.findType(oids.get(index)) : null, SqlType.TEXT))
                 .toList();
         return new CompiledStatement(
                 parsed,

@@ -1,8 +1,13 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -367,6 +372,24 @@ class RequestIdTest extends ProtocolFixture {
             results.put(name, request.get());
         });
         return results;
+    }
+
+    @Test
+    void writeWithManyParametersKeepsTheirTypesAfterItsTableIsDropped() throws Exception {
+        id = "many-parameters";
+        String sql = "INSERT INTO scans VALUES (?)" + ", (?)".repeat(1_000);
+        try (Connection connection = cluster.connect(1);
+                PreparedStatement first = connection.prepareStatement(sql);
+                PreparedStatement second = connection.prepareStatement(sql)) {
+            executeAll(connection, "CREATE TABLE scans (dock int)", "BEGIN", formatSetId());
+            for (int number = 1; number <= 1_001; number++) {
+                first.setObject(number, "1", Types.OTHER);
+            }
+            first.execute();
+            executeAll(connection, "COMMIT", "DROP TABLE scans", "BEGIN", formatSetId());
+            String typeName = second.getParameterMetaData().getParameterTypeName(1);
+            expectFailure("K179", () -> assertThat(typeName).isEqualTo("int4"));
+        }
     }
 
     @Test
