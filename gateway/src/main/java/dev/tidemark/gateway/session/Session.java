@@ -35,6 +35,7 @@ final class Session implements AutoCloseable {
     private final SessionActivity activity;
     private final SessionSettings settings;
     private final WorkAccount work;
+    private final AccessControl access;
     private final TransactionMachine machine;
     private final StatementStore store;
     private final QueryProtocol queries;
@@ -62,7 +63,7 @@ final class Session implements AutoCloseable {
         this.activity = activity;
         this.settings = settings;
         this.work = work;
-        AccessControl access = new AccessControl(services, activity);
+        this.access = new AccessControl(services, activity);
         SessionResources resources = new SessionResources(
                 services.coordinator(),
                 services.admission(),
@@ -189,6 +190,8 @@ final class Session implements AutoCloseable {
         if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);
         }
+        // The error may describe a catalog without the session's user.
+        access.getRole();
         store.closeUnsuspendedPortals();
         if (!machine.isInTransactionBlock()) {
             store.endTransaction(false);

@@ -111,6 +111,7 @@ class RevokedAccessTest extends ThreeNodeFixture {
     @CsvSource({
         "SELECT * FROM tidemark.users, false",
         "SELECT relname FROM pg_class, false",
+        "SELECT note + true FROM later_table, false",
         "SELECT * FROM later_table, true"
     })
     void returnsNoDefinitionFromAfterTheDrop(String query, boolean isDescribeOnly) throws SQLException {
