@@ -6,6 +6,7 @@ import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.syntax.SessionCommand;
+import dev.tidemark.sql.syntax.StatementKind;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,8 @@ final class SplitRequestGuard {
                     .toException();
         }
         if (isRequestStatement(portal.getPlan())) {
-            settings.markRequestStatement();
+            settings.markRequestStatement(portal.getPlan().getKind() == StatementKind.QUERY
+                    && portal.getPlan().localQuery() == null);
         }
     }
 

@@ -19,8 +19,10 @@ final class RequestId {
     private boolean coversPipeline;
     private boolean precedesWrite;
 
-    /** Whether a statement other than an assignment or a COMMIT has followed the id, or a query has preceded it in its block. */
+    /** Whether a statement other than an assignment or a COMMIT has followed the id. */
     private boolean hasRequestStatement;
+
+    private boolean precedesQuery;
 
     /** Whether the id was assigned inside a block whose chain has not ended. */
     private boolean isAssignedInBlock;
@@ -38,7 +40,7 @@ final class RequestId {
     private @Nullable String repeatedText;
 
     /** A {@code local} id ends with its pipeline or block even if that writes nothing, so no pool can pass it on. */
-    RequestId(String text, boolean local, TransactionPosition position) {
+    RequestId(String text, boolean local, boolean isInBlock) {
         if (Utf8.encodedLength(text) > Limits.MAX_REQUEST_ID_BYTES) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -46,10 +48,9 @@ final class RequestId {
         }
         this.text = TransactionId.Request.parse(text).text();
         this.local = local;
-        this.isAssignedInBlock = position.isInBlock();
+        this.isAssignedInBlock = isInBlock;
         this.coversPipeline = !isAssignedInBlock;
         this.isAssignedInPipeline = !isAssignedInBlock;
-        this.hasRequestStatement = position.isAccessModeFixed();
     }
 
     String getText() {
@@ -63,7 +64,8 @@ final class RequestId {
         }
     }
 
-    void markRequestStatement() {
+    void markRequestStatement(boolean isQuery) {
+        precedesQuery |= isQuery;
         hasRequestStatement = true;
     }
 
@@ -89,8 +91,8 @@ final class RequestId {
 
     /** Returns whether the id outlasts the COMMIT of a block that no other is chained to. */
     boolean commitBlock() {
-        // A block that only assigns settings is how a driver without autocommit sends SET.
-        boolean endsRequest = isAssignedInBlock && hasRequestStatement;
+        // A block without a query after the assignment is how a driver without autocommit sends SET.
+        boolean endsRequest = isAssignedInBlock && precedesQuery;
         isAssignedInBlock = false;
         hasEndedBlock = true;
         return coversPipeline || (isPending() && !endsRequest);

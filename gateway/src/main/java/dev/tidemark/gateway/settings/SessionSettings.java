@@ -115,7 +115,7 @@ public final class SessionSettings {
     private void setRequestId(String text, boolean local, TransactionPosition position) {
         if (!position.hasUncommittedWrite()) {
             try {
-                requestId = text.isEmpty() ? null : new RequestId(text, local, position);
+                requestId = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
             } catch (SqlException e) {
                 requestIdEnd = RequestIdEnd.REFUSED;
                 throw e;
@@ -231,9 +231,9 @@ public final class SessionSettings {
     }
 
     /** Records that a statement other than an assignment or a COMMIT is about to run. */
-    public void markRequestStatement() {
+    public void markRequestStatement(boolean isQuery) {
         if (requestId != null) {
-            requestId.markRequestStatement();
+            requestId.markRequestStatement(isQuery);
         }
     }
 
