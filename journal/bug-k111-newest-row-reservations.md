@@ -10,9 +10,9 @@ the first rows of a descending order.
 
 **Fix.** Such a reservation that lasts over 50 ms and defers a row that enters it is charged to a token bucket of its table and order.
 
-**Not changed.** Shorter ones stay unlimited, like those of keys, so each insert can wait 50 ms. Four sessions took 87 of them per second, and the inserts' median
+**Open.** Shorter ones stay unlimited, like those of keys, so each insert can wait 50 ms. Four sessions took 87 of them per second, and the inserts' median
 latency was 10.7 ms, against 11.7 ms beside a folded statement. Limiting them would slow such statements about twentyfold, as in K59.
 
 **Cost.** Slow statements of that kind queue under ingest: one ran 7 times in 10 s instead of 29.
 
-**Test.** `CommitScenarioTest.slowWritesThatReadTheNewestRowLeaveMostTimeToInserts`.
+**Test.** `CommitScenarioTest.slowWritesThatReadTheNewestRowLeaveMostTimeToInserts`. Its sibling for fast writes is expected to fail.

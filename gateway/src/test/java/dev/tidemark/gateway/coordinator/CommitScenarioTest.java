@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -376,11 +377,23 @@ class CommitScenarioTest {
         });
     }
 
-    /** The sequencer never folds {@code format}, so every execution needs a reservation, which covers every insert. */
     @Test
     void slowWritesThatReadTheNewestRowLeaveMostTimeToInserts() {
+        checkReservationsOfTheNewestRow(30);
+    }
+
+    /** The known issue K111. */
+    @Test
+    void fastWritesThatReadTheNewestRowAreExpectedToExceedTheLimit() {
+        assertThatThrownBy(() -> checkReservationsOfTheNewestRow(3))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("to be between");
+    }
+
+    /** The sequencer never folds {@code format}, so every execution needs a reservation, which covers every insert. */
+    private void checkReservationsOfTheNewestRow(long workerDelayMillis) {
         runToCompletion(() -> client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n"));
-        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(30));
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(workerDelayMillis));
         int insertCount = 500;
         CompletableFuture<Void> inserts = new CompletableFuture<>();
         for (int index = 0; index < 2; index++) {
