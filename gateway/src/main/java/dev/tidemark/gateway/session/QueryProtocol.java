@@ -82,7 +82,9 @@ final class QueryProtocol {
         if (parse.statementName().isEmpty()) {
             store.removeStatement("");
         }
-        store.addStatement(parse.statementName(), preparer.prepareText(parse.text(), parse.parameterOids()));
+        PreparedStatement statement = preparer.prepareText(parse.text(), parse.parameterOids());
+        store.addStatement(parse.statementName(), statement);
+        splitRequests.recordParse(parse.statementName(), statement);
         writer.writeSignal(Signal.PARSE_COMPLETE);
     }
 
@@ -103,9 +105,6 @@ final class QueryProtocol {
         if (describe.target() == Target.STATEMENT) {
             PreparedStatement statement = store.getStatement(describe.name());
             List<ResultColumn> columns = pinColumns(resolveFetch(resolveExecute(statement)));
-            if (columns != null) {
-                splitRequests.recordDescription(statement);
-            }
             statement.markDescribed();
             writer.writeParameterDescription(statement.getParameterOids());
             writer.writeRowDescription(columns, Formats.TEXT);

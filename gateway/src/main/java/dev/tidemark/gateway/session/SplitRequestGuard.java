@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.hash.HashCode;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.plan.CompiledStatement;
@@ -7,33 +8,29 @@ import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a write that a driver has separated from its request id. The id is not resumed, because behind a pooler the write
  * may be another client's. For the session's thread only.
  *
- * <p>pgJDBC describes a statement of a string in the pipeline that runs the whole string, and may send Sync on both sides of
- * it from then on. In simple mode it sends each statement as a Query, without waiting for the responses.
+ * <p>pgJDBC prepares the statements of a string in one pipeline, uses them for no other string, and may send Sync between
+ * them from then on. In simple mode it sends each statement as a Query, without waiting for the responses.
  */
 final class SplitRequestGuard {
-    /** Two for each entry of pgJDBC's default statement cache. */
-    private static final int MAX_SPLIT_POINT_COUNT = 512;
+    /** PgBouncer and other drivers use other names, and may share one statement among unrelated requests. */
+    private static final Pattern PGJDBC_STATEMENT_NAME = Pattern.compile("S_[0-9]+");
 
     private final SessionSettings settings;
     private final MessageReader reader;
 
-    /** The hashes of the pairs of consecutive statements that the driver may separate, least recently used first. */
-    private final LongLinkedOpenHashSet splitPoints = new LongLinkedOpenHashSet(0);
-
-    private @Nullable PreparedStatement describedStatement;
     private @Nullable PreparedStatement previousStatement;
-    private boolean isPreviousDescribed;
 
     /** The text hash of the last statement, if a request id ended with its pipeline. */
-    private @Nullable Long lastHashUnderId;
+    private @Nullable HashCode lastHashUnderId;
 
+    private boolean hasLinkedStatement;
     private boolean continuesRequest;
 
     SplitRequestGuard(SessionSettings settings, MessageReader reader) {
@@ -41,19 +38,22 @@ final class SplitRequestGuard {
         this.reader = reader;
     }
 
-    /** Records that the client has learned the result columns of {@code statement}. */
-    void recordDescription(PreparedStatement statement) {
-        describedStatement = statement;
+    /** Links {@code statement} to its predecessor in a string of pgJDBC. The driver itself adds BEGIN and SAVEPOINT. */
+    void recordParse(String name, PreparedStatement statement) {
+        if (previousStatement != null
+                && !name.isEmpty()
+                && PGJDBC_STATEMENT_NAME.matcher(name).matches()
+                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Begin)
+                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Savepoint)) {
+            hasLinkedStatement = true;
+            statement.setPredecessorHash(previousStatement.getTextHash());
+        }
     }
 
     /** Throws 25P01 if {@code portal}, which is about to run, is a write of a request whose id has ended. */
     void checkExecution(Portal portal) {
-        PreparedStatement statement = portal.getStatement();
-        recordSplitPoint(statement);
-        if (lastHashUnderId != null && splitPoints.contains(hashPair(lastHashUnderId, statement))) {
-            splitPoints.addAndMoveToLast(hashPair(lastHashUnderId, statement));
-            continuesRequest = true;
-        }
+        previousStatement = portal.getStatement();
+        continuesRequest |= lastHashUnderId != null && lastHashUnderId.equals(previousStatement.getPredecessorHash());
         lastHashUnderId = null;
         if (continuesRequest && AccessControl.isWrite(portal.getPlan()) && settings.peekRequestId() == null) {
             throw SqlError.of(
@@ -69,35 +69,16 @@ final class SplitRequestGuard {
         }
     }
 
-    private void recordSplitPoint(PreparedStatement statement) {
-        boolean isDescribed = statement == describedStatement;
-        // asyncpg's executemany describes one statement and repeats it, and its next call is another request.
-        if (previousStatement != null && previousStatement != statement && (isDescribed || isPreviousDescribed)) {
-            splitPoints.addAndMoveToLast(
-                    hashPair(previousStatement.getTextHash().asLong(), statement));
-            if (splitPoints.size() > MAX_SPLIT_POINT_COUNT) {
-                splitPoints.removeFirstLong();
-            }
-        }
-        previousStatement = statement;
-        isPreviousDescribed = isDescribed;
-    }
-
     /** Call it before ReadyForQuery is sent, so that pending input proves that the client has not waited for it. */
     void endPipeline() {
         SessionSettings.RequestIdEnd end = settings.takeRequestIdEnd();
         if (previousStatement != null
-                && !splitPoints.isEmpty()
+                && hasLinkedStatement
                 && (continuesRequest || end == SessionSettings.RequestIdEnd.EXPIRED)) {
-            lastHashUnderId = previousStatement.getTextHash().asLong();
+            lastHashUnderId = previousStatement.getTextHash();
         }
         continuesRequest = (continuesRequest || end == SessionSettings.RequestIdEnd.REFUSED) && reader.hasInput();
-        describedStatement = null;
         previousStatement = null;
-    }
-
-    private static long hashPair(long previousHash, PreparedStatement statement) {
-        return 31 * previousHash + statement.getTextHash().asLong();
     }
 
     private static boolean isRequestStatement(CompiledStatement statement) {

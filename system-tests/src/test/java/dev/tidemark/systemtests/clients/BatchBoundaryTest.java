@@ -136,6 +136,25 @@ class BatchBoundaryTest extends AtomicModeFixture {
     }
 
     @Test
+    void writeWithTheSameTextMayFollowACompleteRequest() throws SQLException {
+        String sql = "UPDATE shipments SET version = version + 1, eta = ? WHERE id = 1 RETURNING dock";
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement request = connection.prepareStatement(
+                        "SELECT set_config('tidemark.request_id', ?, true);" + sql + ";" + sql);
+                PreparedStatement update = connection.prepareStatement(sql)) {
+            request.setTimestamp(2, new Timestamp(1_000));
+            request.setTimestamp(3, new Timestamp(1_000));
+            update.setTimestamp(1, new Timestamp(1_000));
+            for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+                request.setString(1, UUID.randomUUID().toString());
+                request.execute();
+                update.execute();
+            }
+        }
+        assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT);
+    }
+
+    @Test
     void queriesUnderALocalIdMayBeSplit() throws SQLException {
         try (Connection connection = DriverManager.getConnection(url);
                 PreparedStatement request = connection.prepareStatement(
