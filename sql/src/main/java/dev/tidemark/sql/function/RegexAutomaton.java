@@ -7,6 +7,7 @@ import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,24 @@ final class RegexAutomaton {
     /** The entered states that consume a symbol. */
     private final List<State> consumingStates = new ArrayList<>();
 
+    /** A state is entered at most once in each generation. */
+    private long generation;
+
+    /** A division of a range into {@code count} repetitions, of which the last starts at {@code lastStart}. */
+    record Repetitions(int count, int lastStart) {
+        private Repetitions prependRepetition(int start) {
+            return new Repetitions(count + 1, count == 0 ? start : lastStart);
+        }
+    }
+
+    /** The consuming states of a repetition that is being matched backward from the start of {@code later}. */
+    private record PartialMatch(List<State> states, Repetitions later) {}
+
     private static final class State {
         private final List<State> successors;
         private @Nullable IntPredicate symbolTest;
         private @Nullable IntPredicate indexTest;
-        private int enteredIndex = -1;
+        private long enteredGeneration;
 
         private State(List<State> successors) {
             this.successors = successors;
@@ -46,9 +60,9 @@ final class RegexAutomaton {
         State accepting = new State(List.of());
         pendingStates.add(buildSequence(pieces, accepting, false));
         int end = -1;
-        for (int index = start; ; index += consumeSymbol(text.codePointAt(index))) {
+        for (int index = start; ; index += consumeSymbol(consumingStates, text.codePointAt(index))) {
             enterStates(index);
-            if (accepting.enteredIndex == index && isAllowed.test(index)) {
+            if (accepting.enteredGeneration == generation && isAllowed.test(index)) {
                 end = index;
             }
             if (index >= limit || consumingStates.isEmpty() || (isShortest && end >= 0)) {
@@ -75,7 +89,7 @@ final class RegexAutomaton {
             };
             initial = buildSequence(segment, recorder, true);
         }
-        for (int index = end; ; index -= consumeSymbol(text.codePointBefore(index))) {
+        for (int index = end; ; index -= consumeSymbol(consumingStates, text.codePointBefore(index))) {
             if (index == end || !isAnchored) {
                 pendingStates.add(initial);
             }
@@ -86,13 +100,54 @@ final class RegexAutomaton {
         }
     }
 
+    /**
+     * Divides the range from {@code start} to {@code end}, which repetitions of {@code pieces} must match. From left to right, each takes
+     * the longest nonempty text that lets the rest match, or the shortest if {@code isShortest}.
+     */
+    Repetitions findRepetitions(List<Piece> pieces, int start, int end, boolean isShortest) {
+        State accepting = new State(List.of());
+        State initial = buildSequence(pieces, accepting, true);
+        // Ordered by preference, so that a state that several of them reach belongs to the one with the preferred end.
+        List<PartialMatch> matches = new ArrayList<>();
+        Repetitions preferred = new Repetitions(0, end);
+        for (int index = end; index > start; ) {
+            if (preferred != null) {
+                pendingStates.add(initial);
+                enterStates(index);
+                matches.add(isShortest ? 0 : matches.size(), new PartialMatch(List.copyOf(consumingStates), preferred));
+            }
+            int symbol = text.codePointBefore(index);
+            index -= Character.charCount(symbol);
+            generation++;
+            preferred = null;
+            List<PartialMatch> advancedMatches = new ArrayList<>();
+            for (PartialMatch match : matches) {
+                consumeSymbol(match.states(), symbol);
+                enterPendingStates(index);
+                if (preferred == null && accepting.enteredGeneration == generation) {
+                    preferred = match.later().prependRepetition(index);
+                }
+                if (!consumingStates.isEmpty()) {
+                    advancedMatches.add(new PartialMatch(List.copyOf(consumingStates), match.later()));
+                }
+            }
+            matches = advancedMatches;
+        }
+        return Objects.requireNonNull(preferred);
+    }
+
     private void enterStates(int index) {
+        generation++;
+        enterPendingStates(index);
+    }
+
+    private void enterPendingStates(int index) {
         consumingStates.clear();
         while (!pendingStates.isEmpty()) {
             State state = pendingStates.removeLast();
             meter.addSteps(1);
-            if (state.enteredIndex != index) {
-                state.enteredIndex = index;
+            if (state.enteredGeneration != generation) {
+                state.enteredGeneration = generation;
                 if (state.symbolTest != null) {
                     consumingStates.add(state);
                 } else if (state.indexTest == null || state.indexTest.test(index)) {
@@ -103,8 +158,8 @@ final class RegexAutomaton {
     }
 
     /** Returns the number of UTF-16 units of {@code symbol}. */
-    private int consumeSymbol(int symbol) {
-        for (State state : consumingStates) {
+    private int consumeSymbol(List<State> states, int symbol) {
+        for (State state : states) {
             if (state.symbolTest != null && state.symbolTest.test(symbol)) {
                 pendingStates.addAll(state.successors);
             }

@@ -207,12 +207,16 @@ final class RegexMatcher {
                     .getLast()
                     .start();
         }
+        RegexAutomaton.Repetitions unbounded =
+                automaton.findRepetitions(single, range.start(), range.end(), isShortest(single));
+        if (unbounded.count() <= piece.maxCount()) {
+            return unbounded.lastStart();
+        }
         int start = range.start();
         for (; ; others = others.removeRepetition()) {
             BitSet offsets = automaton
                     .findStarts(List.of(List.of(others)), range.start(), range.end(), true)
                     .getFirst();
-            do {
                 offsets.clear(start - range.start());
                 int end = automaton.findEnd(
                         single, start, range.end(), isShortest(single), index -> offsets.get(index - range.start()));
@@ -220,7 +224,6 @@ final class RegexMatcher {
                     return start;
                 }
                 start = end;
-            } while (others.maxCount() == RegexSyntax.UNBOUNDED);
         }
     }
 

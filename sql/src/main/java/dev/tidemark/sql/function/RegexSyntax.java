@@ -2,6 +2,8 @@ package dev.tidemark.sql.function;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
@@ -45,8 +47,20 @@ final class RegexSyntax {
     /** RE2/J's parser cannot be cancelled, so it gets a longer translation one leaf at a time. */
     private static final int MAX_COMPILED_LENGTH = 192 << 10;
 
+    /** A shorter translation has no class of letters, and compiles about as quickly as the pattern is parsed. */
+    private static final int MIN_DEFERRED_LENGTH = 8 << 10;
+
     private static final int BYTES_PER_ELEMENT = 1024;
     private static final int BYTES_PER_CHARACTER = 4;
+    private static final int MAX_SHARED_TEST_BYTES = 4 << 20;
+
+    /** Lets all patterns share the compiled form of a class. */
+    private static final Cache<SymbolTestKey, IntPredicate> SHARED_SYMBOL_TESTS = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_SHARED_TEST_BYTES)
+            .<SymbolTestKey, IntPredicate>weigher(
+                    (key, _) -> BYTES_PER_ELEMENT + BYTES_PER_CHARACTER * key.leaf().translation().length())
+            .build();
 
     private final String pattern;
     private final int options;
@@ -80,6 +94,8 @@ final class RegexSyntax {
             return other == NONE || other == this ? this : MIXED;
         }
     }
+
+    private record SymbolTestKey(Text leaf, int options) {}
 
     sealed interface Atom {}
 
@@ -140,25 +156,45 @@ final class RegexSyntax {
     }
 
     /** Returns the heap size of this tree and of what RE2 compiles from it. */
-    long estimateBytes() {
+    long estimateBytes(boolean hasSearchPattern) {
         return BYTES_PER_ELEMENT * root.expandedLength()
                 + BYTES_PER_CHARACTER
-                        * (Math.min(printedLength, MAX_COMPILED_LENGTH) + pattern.length() + translatedLength);
+                        * ((hasSearchPattern ? printedLength : 0) + pattern.length() + translatedLength);
     }
 
-    /** Returns a pattern that finds the start of each match, and the end of a longest one, or null if it would be too long. */
-    @Nullable
+    /** Returns whether {@link #compileSearchPattern} is cheap, or costs at most the {@code searchSteps} of searching without it. */
+    boolean shouldCompileSearchPattern(long searchSteps) {
+        return printedLength < MIN_DEFERRED_LENGTH
+                || (printedLength <= MAX_COMPILED_LENGTH && estimateCompileSteps(printedLength) <= searchSteps);
+    }
+
+    private static long estimateCompileSteps(long translationLength) {
+        return translationLength * translationLength / CHARACTER_PAIRS_PER_STEP;
+    }
+
+    /** Throws {@link SqlException} for an invalid leaf, as {@link #compileSearchPattern} does. */
+    void compileSymbolTests() {
+        leaves.values().forEach(leaf -> symbolTests.put(leaf, getSharedSymbolTest(leaf)));
+    }
+
+    /** Returns a pattern that finds the start of each match, and the end of a longest one. */
     Pattern compileSearchPattern() {
-        if (printedLength > MAX_COMPILED_LENGTH) {
-            leaves.values().forEach(leaf -> symbolTests.put(leaf, compileSymbolTest(leaf)));
-            return null;
-        }
         boolean isLazy = root.preference() == Preference.SHORTEST;
         return compileTranslation(printPiece(root, isLazy), isLazy ? options : options | Pattern.LONGEST_MATCH);
     }
 
     IntPredicate getSymbolTest(Text leaf) {
-        return symbolTests.computeIfAbsent(leaf, this::compileSymbolTest);
+        return symbolTests.computeIfAbsent(leaf, this::getSharedSymbolTest);
+    }
+
+    private IntPredicate getSharedSymbolTest(Text leaf) {
+        SymbolTestKey key = new SymbolTestKey(leaf, options);
+        IntPredicate test = SHARED_SYMBOL_TESTS.getIfPresent(key);
+        if (test == null) {
+            test = compileSymbolTest(leaf);
+            SHARED_SYMBOL_TESTS.put(key, test);
+        }
+        return test;
     }
 
     private IntPredicate compileSymbolTest(Text leaf) {
@@ -175,7 +211,7 @@ final class RegexSyntax {
 
     private Pattern compileTranslation(String translation, int flags) {
         if (printedLength >= MIN_CHARGED_LENGTH) {
-            WorkMeter.chargeOperation((long) translation.length() * translation.length() / CHARACTER_PAIRS_PER_STEP);
+            WorkMeter.chargeOperation(estimateCompileSteps(translation.length()));
         }
         try {
             return Pattern.compile(translation, flags);

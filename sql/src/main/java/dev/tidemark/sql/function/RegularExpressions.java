@@ -10,6 +10,7 @@ import com.google.re2j.Pattern;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.value.ValueErrors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles PostgreSQL's regular expressions for RE2, which matches in linear time and therefore has no back references or look-around. */
@@ -21,7 +22,7 @@ final class RegularExpressions {
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
             .<Key, Compiled>weigher(
-                    (key, compiled) -> Ints.saturatedCast(compiled.syntax().estimateBytes()
+                    (key, compiled) -> Ints.saturatedCast(compiled.syntax().estimateBytes(compiled.searchPattern() != null)
                             + key.pattern().length()
                             + key.flags().length()))
             .build();
@@ -30,13 +31,14 @@ final class RegularExpressions {
 
     private record Key(String pattern, String flags) {}
 
-    private record Compiled(RegexSyntax syntax, @Nullable Pattern searchPattern) {}
+    /** {@code searchSteps} counts the work of the searches without a {@code searchPattern}. */
+    private record Compiled(RegexSyntax syntax, @Nullable Pattern searchPattern, AtomicLong searchSteps) {}
 
     private RegularExpressions() {}
 
     /** {@code flags} holds the letters of {@code regexp_replace}; the caller interprets {@code g}. */
     static RegexMatcher createMatcher(String text, String pattern, String flags) {
-        Compiled compiled = getCompiled(pattern, flags);
+        Compiled compiled = getCompiled(pattern, flags, text.length());
         WorkBudget.chargeActive(compiled.syntax().getRoot().expandedLength() * text.length());
         if (compiled.syntax().hasWordBoundary()
                 && text.codePoints().anyMatch(symbol -> symbol > Ascii.MAX && RegexClasses.isWordCharacter(symbol))) {
@@ -53,11 +55,19 @@ final class RegularExpressions {
         return flags;
     }
 
-    private static Compiled getCompiled(String pattern, String flags) {
+    /** A costly search pattern is compiled only after as much work without it, so evictions cannot make compilation dominate. */
+    private static Compiled getCompiled(String pattern, String flags, int textLength) {
         Key key = new Key(pattern, flags);
         Compiled compiled = CACHE.getIfPresent(key);
         if (compiled == null) {
             compiled = compilePattern(pattern, flags);
+            CACHE.put(key, compiled);
+        }
+        RegexSyntax syntax = compiled.syntax();
+        long searchSteps = syntax.getRoot().expandedLength() * (textLength + 1L);
+        if (compiled.searchPattern() == null
+                && syntax.shouldCompileSearchPattern(compiled.searchSteps().addAndGet(searchSteps))) {
+            compiled = new Compiled(syntax, syntax.compileSearchPattern(), compiled.searchSteps());
             CACHE.put(key, compiled);
         }
         return compiled;
@@ -71,7 +81,11 @@ final class RegularExpressions {
         prefix.lookingAt();
         RegexSyntax syntax = new RegexSyntax(
                 pattern.substring(prefix.end()), parseFlags(flags + Strings.nullToEmpty(prefix.group(1))));
-        return new Compiled(syntax, syntax.compileSearchPattern());
+        if (syntax.shouldCompileSearchPattern(0)) {
+            return new Compiled(syntax, syntax.compileSearchPattern(), new AtomicLong());
+        }
+        syntax.compileSymbolTests();
+        return new Compiled(syntax, null, new AtomicLong());
     }
 
     private static int parseFlags(String flags) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call that takes more than linear time ends with its budget or its statement, even if it was compiled without a budget. */
 class CostlyFunctionTest {
@@ -43,7 +44,7 @@ class CostlyFunctionTest {
                 Named.of("array containment", compileOperator("@>", ARRAY, numbers, numbers)),
                 Named.of("jsonb containment", compileOperator("@>", JSONB, document, document)),
                 Named.of("LIKE", compileOperator("~~", SqlType.TEXT, "a".repeat(5000), "%" + "a".repeat(2000) + "b")),
-                Named.of("pattern", compileOperator("~", SqlType.TEXT, "", "\\w".repeat(12))),
+                Named.of("pattern", compileOperator("~", SqlType.TEXT, "", "[\\w!][\\w#][\\w%][\\w&][\\w,][\\w;]")),
                 Named.of("match", compileOperator("~", SqlType.TEXT, "a".repeat(100_000), "a+b")),
                 Named.of(
                         "planning",
@@ -106,6 +107,39 @@ class CostlyFunctionTest {
         }
         assertThat(new WorkBudget(1_000_000).run(compileOperator("~", SqlType.TEXT, "a word", "\\w*word|".repeat(100))))
                 .isEqualTo(true);
+    }
+
+    @Test
+    void patternsThatExceedTheCacheAreNotCompiledForEachRow() {
+        WorkBudget budget = new WorkBudget(5_000_000);
+        for (int row = 0; row < 3000; row++) {
+            String pattern = "\\w+ \\w+ \\w+ " + row % 1000 + "$";
+
+            assertThat(budget.run(compileOperator("~", SqlType.TEXT, "un été chaud 17", pattern)))
+                    .isEqualTo(row % 1000 == 17);
+        }
+    }
+
+    @Test
+    void matchesAreEqualBeforeAndAfterTheSearchPatternIsCompiled() {
+        String text = "-".repeat(1000) + "rené@host.example";
+        for (int row = 0; row < 200; row++) {
+            RegexMatcher matcher = RegularExpressions.createMatcher(text, "(\\w+)@\\w+", "");
+
+            assertThat(matcher.findNext()).isTrue();
+            assertThat(matcher.getGroup(0)).isEqualTo("rené@host");
+            assertThat(matcher.getGroup(1)).isEqualTo("rené");
+            assertThat(matcher.findNext()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"^(a|a.*b)*$, a, 40000", "^(a|a.*b)+$, a, 40000", "'^([a-z]+-?){0,250}$', abcdefgh-, 250"})
+    void repeatedGroupIsCapturedInLinearWork(String pattern, String repetition, int repetitionCount) {
+        RegexMatcher matcher = RegularExpressions.createMatcher(repetition.repeat(repetitionCount), pattern, "");
+
+        assertThat(matcher.findNext()).isTrue();
+        assertThat(new WorkBudget(20_000_000).run(() -> repetition.equals(matcher.getGroup(1)))).isTrue();
     }
 
     private static Supplier<Object> compileOperator(String name, SqlType type, Object left, Object right) {
