@@ -13,6 +13,6 @@ finds. The refusals of ambiguous and of skippable groups are gone.
 **Why no library.** RE2/J has one preference for a whole pattern, first or longest, and returns one end for each start. It has no shortest match, and keeps a group's text from an earlier
 repetition. Asking it about each possible boundary would take quadratic time for every group. `java.util.regex` also takes the first alternative, in exponential time.
 
-**Cost.** Reading groups takes two passes over the match for each level of nesting, and a repeated group can take quadratic time, which is metered. It was not timed.
+**Cost.** Reading groups takes two passes over the match for each level of nesting. A repeated group took quadratic time until K153.
 
 **Test.** `RandomPatternTest`, and `expressions.sql` in `ScriptedStatementTest`.

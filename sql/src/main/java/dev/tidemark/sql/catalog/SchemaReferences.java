@@ -14,6 +14,11 @@ public record SchemaReferences(
         Set<Integer> wholeRowTableIds,
         Set<Integer> regclassIds,
         @Nullable Set<Integer> primaryKeyTableIds) {
+    /** Ignores {@code primaryKeyTableIds}, which release 0.3.0 did not record. */
+    public boolean hasSameConstants(SchemaReferences other) {
+        return wholeRowTableIds.equals(other.wholeRowTableIds) && regclassIds.equals(other.regclassIds);
+    }
+
     public boolean usesPrimaryKey(int tableId) {
         return primaryKeyTableIds != null && primaryKeyTableIds.contains(tableId);
     }

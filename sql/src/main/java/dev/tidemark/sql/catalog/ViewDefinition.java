@@ -93,19 +93,23 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withName(String newName) {
-        return copyWith(newName, plan, indexes, fragments, namedColumns, schemaReferences);
+        return copyWith(newName, queryText, plan, indexes, fragments, namedColumns, schemaReferences);
+    }
+
+    public ViewDefinition withQueryText(String newText) {
+        return copyWith(name, newText, plan, indexes, fragments, namedColumns, schemaReferences);
     }
 
     public ViewDefinition withReferences(Map<Integer, Set<Integer>> columns, SchemaReferences references) {
-        return copyWith(name, plan, indexes, fragments, columns, references);
+        return copyWith(name, queryText, plan, indexes, fragments, columns, references);
     }
 
     public ViewDefinition withIndexes(List<TableDefinition.Index> newIndexes) {
-        return copyWith(name, plan, newIndexes, fragments, namedColumns, schemaReferences);
+        return copyWith(name, queryText, plan, newIndexes, fragments, namedColumns, schemaReferences);
     }
 
     public ViewDefinition withStorage(Plan finishingPlan, @Nullable List<ViewFragment> newFragments) {
-        return copyWith(name, finishingPlan, indexes, newFragments, namedColumns, schemaReferences);
+        return copyWith(name, queryText, finishingPlan, indexes, newFragments, namedColumns, schemaReferences);
     }
 
     /** Returns the form in which an upgrade keeps a view that it cannot plan, for the reason {@code message}. */
@@ -135,6 +139,7 @@ public record ViewDefinition(
 
     private ViewDefinition copyWith(
             String newName,
+            String newText,
             Plan newPlan,
             List<TableDefinition.Index> newIndexes,
             @Nullable List<ViewFragment> newFragments,
@@ -145,7 +150,7 @@ public record ViewDefinition(
                 newName,
                 materialized,
                 columnNames,
-                queryText,
+                newText,
                 newPlan,
                 dependencyIds,
                 newIndexes,

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.base.Ascii;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.DeferredErrors;
@@ -11,10 +12,18 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Recognizes the views that the release which stored them may have planned wrongly. Each condition errs towards true. */
 final class PlannerFixes {
+    private static final Pattern CAST_TO_NAME =
+            Pattern.compile("(?i)::\\s*(pg_catalog\\.)?\"?name\\b|\\bas\\s+(pg_catalog\\.)?\"?name\"?\\s*\\)");
+
+    /** Group 1 is the function, and group 2 is present if its first argument starts with a string literal. */
+    private static final Pattern REGEX_CALL = Pattern.compile(
+            "(?i)\\b(substring|regexp_(?:match|replace|count|substr|split_to_array))\"?\\s*\\((?:\\w*\\(|\\s)*+(e?['$])?");
+
     private final ViewDefinition view;
     private final Set<String> textNames;
 
@@ -38,6 +47,8 @@ final class PlannerFixes {
                 || hasExpression(node -> node instanceof Expression.Call call && Casts.isImplicitCast(call));
         return hasName("collate|char|character|bpchar|age|make_interval|row")
                 || hasType(TypeKind.NAME)
+                || CAST_TO_NAME.matcher(view.queryText()).find()
+                || REGEX_CALL.matcher(view.queryText()).results().anyMatch(this::mayBeFolded)
                 || (hasName("using|natural") && convertsValues)
                 || (hasName("distinct|group") && hasOperator(Plan.FlatMap.class::isInstance))
                 || hasOperator(node -> node instanceof Plan.Join && !Plans.readsTables(node))
@@ -55,6 +66,14 @@ final class PlannerFixes {
                 || hasType(TypeKind.JSONB)
                 || hasOperator(node -> node instanceof Plan.FlatMap || node instanceof Plan.Ordinal)
                 || (hasName("distinct") && hasOperator(Plan.TopK.class::isInstance));
+    }
+
+    /** {@code textCall} is a match of {@link #REGEX_CALL}. */
+    private boolean mayBeFolded(MatchResult textCall) {
+        String name = Ascii.toLowerCase(textCall.group(1));
+        return textCall.group(2) != null
+                || !hasExpression(node ->
+                        node instanceof Expression.Call call && call.function().startsWith(name));
     }
 
     private static boolean isFixedExpression(Expression node) {

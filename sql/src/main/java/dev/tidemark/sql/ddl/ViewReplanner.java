@@ -287,7 +287,8 @@ final class ViewReplanner {
     /** Release 0.3.0 recorded what the text names. No fix removes any of that, or adds a whole row. */
     private boolean hasStoredReferences(ViewDefinition view) {
         return stored.namedColumns() == null
-                || (Objects.equals(stored.schemaReferences(), view.schemaReferences())
+                || (Objects.requireNonNull(stored.schemaReferences())
+                                .hasSameConstants(Objects.requireNonNull(view.schemaReferences()))
                         && stored.namedColumns().entrySet().stream()
                                 .allMatch(table -> table.getValue().stream()
                                         .allMatch(position ->

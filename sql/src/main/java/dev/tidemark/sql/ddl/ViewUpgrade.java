@@ -6,6 +6,7 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.view.MaterializedViews;
@@ -71,8 +72,9 @@ public final class ViewUpgrade {
         }
     }
 
-    private ViewDefinition planView(ViewDefinition stored) {
+    private ViewDefinition planView(ViewDefinition outdated) {
         try {
+            ViewDefinition stored = outdated.withQueryText(StatementParser.castNegatedLiterals(outdated.queryText()));
             boolean readsChangedView = !Collections.disjoint(stored.dependencyIds(), changedViewIds);
             if (!readsChangedView && !PlannerFixes.mayAffectView(stored)) {
                 return MaterializedViews.replaceStorage(stored, buildCatalog(), () -> nextId++, newFragmentIds)
@@ -89,10 +91,10 @@ public final class ViewUpgrade {
                     .toList());
         } catch (SqlException e) {
             e.throwIfAbort();
-            return stored.withPlanningError(e.getError().message());
+            return outdated.withPlanningError(e.getError().message());
         } catch (RuntimeException | StackOverflowError e) {
             // One view must not keep all others from being read.
-            return stored.withPlanningError(e.toString());
+            return outdated.withPlanningError(e.toString());
         }
     }
 

@@ -217,13 +217,13 @@ final class RegexMatcher {
             BitSet offsets = automaton
                     .findStarts(List.of(List.of(others)), range.start(), range.end(), true)
                     .getFirst();
-                offsets.clear(start - range.start());
-                int end = automaton.findEnd(
-                        single, start, range.end(), isShortest(single), index -> offsets.get(index - range.start()));
-                if (end == range.end()) {
-                    return start;
-                }
-                start = end;
+            offsets.clear(start - range.start());
+            int end = automaton.findEnd(
+                    single, start, range.end(), isShortest(single), index -> offsets.get(index - range.start()));
+            if (end == range.end()) {
+                return start;
+            }
+            start = end;
         }
     }
 

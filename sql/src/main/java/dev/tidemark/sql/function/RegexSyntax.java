@@ -58,8 +58,8 @@ final class RegexSyntax {
     private static final Cache<SymbolTestKey, IntPredicate> SHARED_SYMBOL_TESTS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_SHARED_TEST_BYTES)
-            .<SymbolTestKey, IntPredicate>weigher(
-                    (key, _) -> BYTES_PER_ELEMENT + BYTES_PER_CHARACTER * key.leaf().translation().length())
+            .<SymbolTestKey, IntPredicate>weigher((key, _) -> BYTES_PER_ELEMENT
+                    + BYTES_PER_CHARACTER * key.leaf().translation().length())
             .build();
 
     private final String pattern;
@@ -158,8 +158,7 @@ final class RegexSyntax {
     /** Returns the heap size of this tree and of what RE2 compiles from it. */
     long estimateBytes(boolean hasSearchPattern) {
         return BYTES_PER_ELEMENT * root.expandedLength()
-                + BYTES_PER_CHARACTER
-                        * ((hasSearchPattern ? printedLength : 0) + pattern.length() + translatedLength);
+                + BYTES_PER_CHARACTER * ((hasSearchPattern ? printedLength : 0) + pattern.length() + translatedLength);
     }
 
     /** Returns whether {@link #compileSearchPattern} is cheap, or costs at most the {@code searchSteps} of searching without it. */

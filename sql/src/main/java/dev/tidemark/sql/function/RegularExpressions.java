@@ -21,8 +21,8 @@ final class RegularExpressions {
     private static final Cache<Key, Compiled> CACHE = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
-            .<Key, Compiled>weigher(
-                    (key, compiled) -> Ints.saturatedCast(compiled.syntax().estimateBytes(compiled.searchPattern() != null)
+            .<Key, Compiled>weigher((key, compiled) ->
+                    Ints.saturatedCast(compiled.syntax().estimateBytes(compiled.searchPattern() != null)
                             + key.pattern().length()
                             + key.flags().length()))
             .build();

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.parser;
 
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.parser.SqlParser.RootContext;
 import dev.tidemark.sql.pgcatalog.DriverQueries;
 import dev.tidemark.sql.syntax.DataStatement;
@@ -49,6 +50,30 @@ public final class StatementParser {
                         .map(Token::getType)
                         .filter(Set.of(SqlLexer.SELECT, SqlLexer.TABLE, SqlLexer.VALUES)::contains)
                         .count();
+    }
+
+    /**
+     * Adds the casts with which {@code text} keeps the types of release 0.3.0, in which {@code -(2147483648)} is a {@code bigint} and
+     * {@code -(9223372036854775808)} a {@code numeric}.
+     */
+    public static String castNegatedLiterals(String text) {
+        StringBuilder result = new StringBuilder(text);
+        boolean isNegated = false;
+        boolean isParenthesized = false;
+        for (Token token : new StatementSplitter(text).readStatement()) {
+            if (isNegated && isParenthesized && token.getType() == SqlLexer.INTEGER) {
+                SqlType type = Tokens.parseNumber(token.getText(), true).type();
+                if (!type.equals(Tokens.parseNumber("-" + token.getText(), true).type())) {
+                    int endIndex = text.offsetByCodePoints(0, token.getStopIndex() + 1);
+                    result.insert(
+                            endIndex + result.length() - text.length(),
+                            type.equals(SqlType.INT8) ? "::bigint" : "::numeric");
+                }
+            }
+            isParenthesized = token.getType() == SqlLexer.OPEN;
+            isNegated = token.getType() == SqlLexer.MINUS || (isNegated && isParenthesized);
+        }
+        return result.toString();
     }
 
     /** Parses the definition of a view. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
@@ -170,6 +171,51 @@ class ViewUpgradeTest {
         }
     }
 
+    /** The first expression has the plan that release 0.3.0 stored for the second, and the third has the expected plan. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            price::char(3); price::char(3); price::char(3)
+            'X'; regexp_replace('abcd', 'a.*?(bcd|b)', 'X'); 'Xcd'
+            'aaaa'; (REGEXP_MATCH(chr(97) || 'aaab', 'b*(a+?a*)(a*)'))[1]; 'a'
+            substring(id::text, '.') || 'aa'; substring(id::text, '.') || substring(lower('AA') FROM 'b*(a+?a*)(a*)'); substring(id::text, '.') || 'a'
+            'true'; true::name::text; 't'
+            'true'; CAST(true AS name)::text; 't'
+            id * -2147483648::bigint || '😀'::char(2); id * -(2147483648) || '😀'::char(2); id * -2147483648::bigint || '😀'::char(2)
+            """)
+    void plansAnAffectedViewOfRelease3Again(String storedExpression, String textExpression, String expectedExpression) {
+        String suffix = " AS a FROM items WHERE cost > 0";
+        PlannerFixture fixture = createViews("SELECT " + storedExpression + suffix);
+
+        upgradeFromRelease3(fixture, text -> text.replace(storedExpression, textExpression));
+
+        assertThat(explainViews(fixture)).isEqualTo(explainViews(createViews("SELECT " + expectedExpression + suffix)));
+    }
+
+    /** Its setting cannot be inferred, so planning it again would refuse it. */
+    @Test
+    void keepsAPlanOfRelease3ThatMatchesPatternsAgainstColumns() {
+        PlannerFixture fixture = createViews("""
+                SELECT regexp_replace(id::text, '1+?', '') AS name, substring(rank::text FROM 1 FOR 2), substring(rank::text, '.') AS a
+                FROM owners WHERE region = 2 * current_setting('app.region')::int""");
+        List<String> expected = explainViews(fixture);
+
+        upgradeFromRelease3(fixture, UnaryOperator.identity());
+
+        assertThat(explainViews(fixture)).isEqualTo(expected);
+    }
+
+    @Test
+    void addsCastsThatKeepTheTypesOfNegatedLiterals() {
+        PlannerFixture fixture = createViews("TABLE items");
+
+        upgradeFromRelease3(
+                fixture, _ -> "SELECT '😀-(2147483648)', -((2147483648)), -(9223372036854775808), -(1), (-2147483648)");
+
+        assertThat(findView(fixture, "plain").queryText())
+                .isEqualTo(
+                        "SELECT '😀-(2147483648)', -((2147483648::bigint)), -(9223372036854775808::numeric), -(1), (-2147483648)");
+    }
+
     @Test
     void replacesAllStorageAndRefusesReadsBeforeThat() {
         PlannerFixture fixture = createViews(DEFINITIONS.get(2)).applyDdl("""
@@ -296,7 +342,17 @@ class ViewUpgradeTest {
                 ViewUpgrade.upgradeViews(markOutdated(fixture.getCatalog(), textChange), new SystemCatalog(List.of())));
     }
 
+    private static void upgradeFromRelease3(PlannerFixture fixture, UnaryOperator<String> textChange) {
+        fixture.setCatalog(ViewUpgrade.upgradeViews(
+                markOutdated(fixture.getCatalog(), textChange, true), new SystemCatalog(List.of())));
+    }
+
     private static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange) {
+        return markOutdated(catalog, textChange, false);
+    }
+
+    /** Gives the views the form of release 0.3.0 if {@code isRelease3}, and otherwise that of 0.2.0. */
+    private static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange, boolean isRelease3) {
         Map<Integer, ViewDefinition> views = new TreeMap<>(catalog.views());
         views.replaceAll((id, view) -> new ViewDefinition(
                 id,
@@ -309,8 +365,10 @@ class ViewUpgradeTest {
                 view.indexes(),
                 view.fragments(),
                 view.resultTable(),
-                null,
-                null,
+                isRelease3 ? view.namedColumns() : null,
+                isRelease3 && view.schemaReferences() instanceof SchemaReferences references
+                        ? new SchemaReferences(references.wholeRowTableIds(), references.regclassIds(), null)
+                        : null,
                 0,
                 null));
         return new Catalog(

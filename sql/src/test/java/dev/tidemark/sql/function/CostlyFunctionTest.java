@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A call that takes more than linear time ends with its budget or its statement, even if it was compiled without a budget. */
 class CostlyFunctionTest {
@@ -139,7 +139,8 @@ class CostlyFunctionTest {
         RegexMatcher matcher = RegularExpressions.createMatcher(repetition.repeat(repetitionCount), pattern, "");
 
         assertThat(matcher.findNext()).isTrue();
-        assertThat(new WorkBudget(20_000_000).run(() -> repetition.equals(matcher.getGroup(1)))).isTrue();
+        assertThat(new WorkBudget(20_000_000).run(() -> repetition.equals(matcher.getGroup(1))))
+                .isTrue();
     }
 
     private static Supplier<Object> compileOperator(String name, SqlType type, Object left, Object right) {
