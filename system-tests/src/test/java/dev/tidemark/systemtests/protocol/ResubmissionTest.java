@@ -118,6 +118,18 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
+    void undoneWriteKeepsItsRowCountBeforeAnEqualCommittedOne() throws Exception {
+        client.runQuery(ATOMIC_MODE);
+        String update = "UPDATE t SET v = v + 1";
+        String request =
+                String.join(";", "BEGIN", setId, formatInsert(9), update, "ROLLBACK AND CHAIN", update, "COMMIT");
+        String first = client.runQuery(request);
+        String response = client.runQuery(request);
+        assertThat(readTable()).isEqualTo("0=1");
+        ExpectedFailure.expectFailure("K193", () -> assertThat(response).isEqualTo(first));
+    }
+
+    @Test
     void resumesRequestAfterFailedBlock() {
         for (WireClient session : List.of(client, observer)) {
             session.runQuery("BEGIN;" + setId);
