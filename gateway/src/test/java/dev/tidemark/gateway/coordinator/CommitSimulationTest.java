@@ -88,7 +88,7 @@ class CommitSimulationTest {
     @Test
     void interactiveTransactionsAreSerializableAndAbortOnlyForChangedResults() {
         Long onlySeed = Long.getLong("simulation.seed");
-        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 600)))
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 1_000)))
                 .parallel()
                 .forEach(seed -> runSimulation(seed, 0.3, true));
     }

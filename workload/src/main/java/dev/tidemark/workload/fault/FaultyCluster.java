@@ -10,6 +10,8 @@ import dev.tidemark.workload.cluster.Subprocess;
 import dev.tidemark.workload.cluster.TidemarkCluster;
 import dev.tidemark.workload.fault.ProxyNetwork.Link;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,6 +115,20 @@ public final class FaultyCluster implements AutoCloseable {
         return lines.reversed().stream()
                 .limit(MAX_HALT_REPORT_LINE_COUNT)
                 .anyMatch(line -> line.endsWith(".segment is corrupt"));
+    }
+
+    /** Returns the lines of all nodes' logs that report an invalid commit, which stops no node. */
+    public List<String> readDamageReports() throws IOException {
+        List<String> reports = new ArrayList<>();
+        try (DirectoryStream<Path> logFiles =
+                Files.newDirectoryStream(cluster.getDirectory().resolve("logs"), "node-*.log")) {
+            for (Path logFile : logFiles) {
+                try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
+                    lines.filter(line -> line.contains("may be damaged")).forEach(reports::add);
+                }
+            }
+        }
+        return reports;
     }
 
     /** Makes each running node write the stacks of its platform threads to its log. */

@@ -6,11 +6,13 @@ import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,12 @@ final class HistoryChecker implements AutoCloseable {
 
     /** For each account, the commit timestamp of the last transaction that locked it. */
     private final Map<List<@Nullable Object>, Long> lockTimestamps = new HashMap<>();
+
+    /**
+     * The unexplained aborted transactions that a replayed state explains up to a write on whose constraint violation
+     * they disagree. As in PostgreSQL, a write meets the latest constraints, so DDL after that state explains them.
+     */
+    private final Set<HistoryEvent> constraintMismatches = new HashSet<>();
 
     private long lastCommitTimestamp = Long.MIN_VALUE;
 
@@ -116,15 +124,18 @@ final class HistoryChecker implements AutoCloseable {
     /** Applies a committed transaction and returns its expected results, or none if it should have failed. */
     private List<ClientResult> replayCommit(HistoryEvent commit) throws SQLException {
         ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(commit.statements(), true);
+        boolean altersTable = commit.statements().stream()
+                .anyMatch(statement -> Statements.isDdl(statement) && Statements.namesAlteredTable(statement));
         for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
             if (commit.sendNanos() > ((Response.Untimed) event.response()).endNanos()) {
                 reportUnexplainedEvent(event);
                 iterator.remove();
-            } else if (reproducesResponse(event)) {
+            } else if ((altersTable && constraintMismatches.contains(event)) || reproducesResponse(event)) {
                 iterator.remove();
             }
         }
+        constraintMismatches.retainAll(unexplainedEvents);
         if (!evaluation.hasFailed()) {
             return evaluation.results();
         }
@@ -154,10 +165,24 @@ final class HistoryChecker implements AutoCloseable {
         return switch (event.response()) {
             case Response.Failure failure -> evaluation.sqlStates().contains(failure.sqlState());
             case Response.UntimedFailure failure -> evaluation.sqlStates().contains(failure.sqlState());
-            case Response.UntimedRead read ->
-                findDifference(evaluation.results(), read.results()).isEmpty();
+            case Response.UntimedRead read -> compareAbortedResults(event, evaluation.results(), read.results());
             default -> throw new IllegalArgumentException("expected no commit or read: " + event.describeEvent());
         };
+    }
+
+    /** Returns whether the results are equal. If not, {@code event} may join {@link #constraintMismatches}. */
+    private boolean compareAbortedResults(HistoryEvent event, List<ClientResult> expected, List<ClientResult> actual) {
+        for (int index = 0; index < expected.size(); index++) {
+            if (expected.get(index).describeDifference(actual.get(index)).isPresent()) {
+                if (Statements.namesAlteredTable(event.statements().get(index))
+                        && (Statements.isConstraintViolation(expected.get(index))
+                                || Statements.isConstraintViolation(actual.get(index)))) {
+                    constraintMismatches.add(event);
+                }
+                return false;
+            }
+        }
+        return true;
     }
 
     private void reportUnexplainedEvent(HistoryEvent event) {

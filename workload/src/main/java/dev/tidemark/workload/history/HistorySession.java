@@ -376,22 +376,14 @@ final class HistorySession implements AutoCloseable {
         }
     }
 
-    /**
-     * Records the results that an interactive transaction received before it rolled back. They end before a write to
-     * the table whose constraints change: as in PostgreSQL, it meets the latest constraints, not those of the snapshot.
-     */
+    /** Records the results that an interactive transaction received before it rolled back. */
     private void recordAbort(Request request, Reply reply) {
-        List<Sql> statements = request.operation.getStatements().stream()
-                .limit(reply.results().size())
-                .takeWhile(statement -> !Statements.isCountedWrite(statement)
-                        || !statement.text().contains("history_docks"))
-                .toList();
-        if (request.operation.kind().isInteractive() && !statements.isEmpty()) {
+        if (request.operation.kind().isInteractive() && !reply.results().isEmpty()) {
             request.recordEvent(
                     0,
                     request.lowerBound,
-                    statements,
-                    new Response.UntimedRead(reply.results().subList(0, statements.size()), reply.endNanos()));
+                    request.operation.getStatements().subList(0, reply.results().size()),
+                    new Response.UntimedRead(reply.results(), reply.endNanos()));
         }
     }
 

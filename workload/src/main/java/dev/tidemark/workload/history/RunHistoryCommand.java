@@ -221,6 +221,9 @@ public final class RunHistoryCommand implements Callable<Integer> {
         if (run.violations().getTotalCount() == 0) {
             load.readFinalState(replicaCount);
         }
+        if (cluster != null) {
+            cluster.readDamageReports().forEach(line -> run.violations().report("damaged_table", "%s", line));
+        }
         return faults;
     }
 }

@@ -29,6 +29,11 @@ final class Statements {
         return hasPrefix(statement, "INSERT", "UPDATE", "DELETE", "COPY");
     }
 
+    /** Returns whether {@code statement} names the table whose constraints change, or its unique index. */
+    static boolean namesAlteredTable(Sql statement) {
+        return statement.text().contains("history_docks");
+    }
+
     /**
      * Marks a statement of an explicit transaction that is sent after a savepoint. If it violates a constraint, the
      * client rolls back to the savepoint, takes {@link #createErrorResult} as its result, and continues.
@@ -43,6 +48,12 @@ final class Statements {
 
     static ClientResult createErrorResult(String sqlState) {
         return new ClientResult(0, List.of(List.of("SQLSTATE " + sqlState)));
+    }
+
+    static boolean isConstraintViolation(ClientResult result) {
+        return Stream.of("23502", "23505", "23514")
+                .map(Statements::createErrorResult)
+                .anyMatch(result::equals);
     }
 
     private static boolean hasPrefix(Sql statement, String... prefixes) {

@@ -157,6 +157,23 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void onlyConcurrentDdlExplainsAbortedWriteThatViolatesConstraint() throws SQLException {
+        HistoryEvent insertion =
+                createCommit(11, Sql.of("INSERT INTO history_docks (id, quantity) VALUES (1, 1)"), ONE_ROW);
+        Sql ddl = Sql.of("ALTER TABLE history_docks ALTER COLUMN quantity DROP NOT NULL");
+        HistoryEvent concurrentDdl = createCommit(20, ddl, ClientResult.ofRowCount(0));
+        HistoryEvent laterDdl = createCommit(30, ddl, ClientResult.ofRowCount(0));
+        Response updatedOneRow = new Response.UntimedRead(List.of(ONE_ROW), 25);
+        HistoryEvent nullWrite = createEvent(15, Sql.of("UPDATE history_docks SET quantity = NULL"), updatedOneRow);
+        HistoryEvent wrongRowCount = createEvent(15, Sql.of("DELETE FROM history_docks WHERE id = 2"), updatedOneRow);
+
+        assertThat(findViolations(insertion, nullWrite, concurrentDdl)).isEmpty();
+        assertThat(findViolations(insertion, nullWrite)).containsExactly("snapshot_result");
+        assertThat(findViolations(insertion, nullWrite, laterDdl)).containsExactly("snapshot_result");
+        assertThat(findViolations(insertion, wrongRowCount, concurrentDdl)).containsExactly("snapshot_result");
+    }
+
+    @Test
     void replaysAlterTableAtItsTimestamp() throws SQLException {
         HistoryEvent addColumn = createCommit(
                 20,
