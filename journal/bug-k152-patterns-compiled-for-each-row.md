@@ -10,3 +10,6 @@
 the searches have taken as many steps as that costs. So a miss costs little more than parsing.
 
 **Test.** `CostlyFunctionTest.patternsThatExceedTheCacheAreNotCompiledForEachRow`.
+
+**Correction.** The first version also deferred long patterns of literals. Those that overflow RE2's stack then matched until they were compiled, which took away the trigger of three
+tests of K11. Only large classes are deferred now.

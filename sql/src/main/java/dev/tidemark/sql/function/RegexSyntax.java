@@ -50,6 +50,9 @@ final class RegexSyntax {
     /** A shorter translation has no class of letters, and compiles about as quickly as the pattern is parsed. */
     private static final int MIN_DEFERRED_LENGTH = 8 << 10;
 
+    /** The translated length of an element that does not count towards {@link #MIN_DEFERRED_LENGTH}, so that only large classes do. */
+    private static final int LENGTH_PER_LITERAL = 20;
+
     private static final int BYTES_PER_ELEMENT = 1024;
     private static final int BYTES_PER_CHARACTER = 4;
     private static final int MAX_SHARED_TEST_BYTES = 4 << 20;
@@ -163,7 +166,9 @@ final class RegexSyntax {
 
     /** Returns whether {@link #compileSearchPattern} is cheap, or costs at most the {@code searchSteps} of searching without it. */
     boolean shouldCompileSearchPattern(long searchSteps) {
-        return printedLength < MIN_DEFERRED_LENGTH
+        return printedLength
+                        < Math.min(
+                                MAX_COMPILED_LENGTH, MIN_DEFERRED_LENGTH + LENGTH_PER_LITERAL * root.expandedLength())
                 || (printedLength <= MAX_COMPILED_LENGTH && estimateCompileSteps(printedLength) <= searchSteps);
     }
 
