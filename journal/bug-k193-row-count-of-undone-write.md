@@ -1,4 +1,4 @@
-# K193: a resubmitted write that is rolled back reports another write's row count (open)
+# K193: a resubmitted write that is rolled back reports another write's row count
 
 **Found by** the independent tester of the fix of K94, a model, in 1 of 158 random resubmissions.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `OutcomeReplay.replayStatement` tries the committed output before the undone writes, because an outcome does not record which block they belonged to.
 
-**Open.** No fix was attempted. Trying the undone writes first would give the wrong count to a resubmission that leaves the undone block out.
+**Fix.** An outcome lists the writes of earlier blocks in their order (`EARLIER_BLOCK`), and they answer first while a resubmission repeats them. The session counts those that it has passed, because two undone blocks with equal writes had the same defect. A statement in the pipeline of its COMMIT belongs to no such block, and neither does an attempt before a new assignment of the id, which a retry loop does not repeat.
 
-**Test.** `ResubmissionTest.undoneWriteKeepsItsRowCountBeforeAnEqualCommittedOne` is expected to fail.
+**Cost.** A resubmission that leaves the undone block out cannot be told from the unchanged one before its COMMIT. An equal write gets the undone result, and the COMMIT gets TM001 if that row count differs from the committed one.
+
+**Test.** `ResubmissionTest.undoneWriteKeepsItsRowCountBeforeAnEqualCommittedOne`, `resubmissionWithoutUndoneBlockNeverCommitsWithItsRowCount` and `randomChainsReturnTheirFirstResults`.

@@ -23,7 +23,7 @@ public record OutcomeSignature(
         Bytes digests,
         @Nullable Interaction interaction,
         @Nullable Map<Long, List<Integer>> parameterOids) {
-    /** Bounds the ordered undone writes of an outcome, and the unordered ones. A resubmission gets TM002 at one beyond this count. */
+    /** Bounds the ordered undone writes of an outcome, and all others together. A resubmission gets TM002 at one beyond this count. */
     public static final int MAX_UNDONE_WRITE_COUNT = 1_000;
 
     private static final Codec<OutcomeSignature> CODEC = Codec.of(OutcomeSignature.class);
@@ -34,7 +34,7 @@ public record OutcomeSignature(
     /**
      * A write that failed or was rolled back to a savepoint.
      *
-     * @param index how many writes preceded it that had not been rolled back, or {@link #UNORDERED}
+     * @param index how many writes preceded it that had not been rolled back, or {@link #UNORDERED} or {@link #EARLIER_BLOCK}
      * @param errorState present if it failed
      */
     public record UndoneWrite(
@@ -44,13 +44,20 @@ public record OutcomeSignature(
             @Nullable SqlState errorState,
             @Nullable String constraintName) {
         /**
-         * Marks a write that belongs to an earlier block of the request, or whose failure need not recur. It answers only a
+         * Marks a write that belongs to an earlier attempt under the id, or whose failure need not recur. It answers only a
          * statement that matches no other. If it failed, its digest may cover only its user and text.
          */
         public static final int UNORDERED = -1;
 
-        public UndoneWrite toUnordered() {
-            return new UndoneWrite(UNORDERED, digest, rowCount, errorState, constraintName);
+        /** Marks a write of a block that the request rolled back before this transaction. These are listed in the order of execution. */
+        public static final int EARLIER_BLOCK = -2;
+
+        public boolean isOfEarlierBlock() {
+            return index == EARLIER_BLOCK;
+        }
+
+        public UndoneWrite withIndex(int newIndex) {
+            return new UndoneWrite(newIndex, digest, rowCount, errorState, constraintName);
         }
     }
 

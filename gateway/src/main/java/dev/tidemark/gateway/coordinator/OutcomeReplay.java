@@ -11,8 +11,11 @@ import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +27,16 @@ public final class OutcomeReplay {
     private final Outcome outcome;
     private final List<OutcomeSignature.UndoneWrite> undoneWrites;
 
-    /** The unordered ones of {@link #undoneWrites} that have not answered a statement. */
+    /** Those of {@link #undoneWrites} with a negative index that have not answered a statement. */
     private final List<OutcomeSignature.UndoneWrite> unorderedWrites;
+
+    /** The writes of earlier blocks that come next if the client repeats its request unchanged. */
+    private final Queue<OutcomeSignature.UndoneWrite> expectedEarlierWrites = new ArrayDeque<>();
+
+    private final List<OutcomeSignature.UndoneWrite> answeredEarlierWrites = new ArrayList<>();
+
+    /** The indexes of the outputs whose statements have returned the different row count of an earlier block. */
+    private final BitSet contradictedIndexes = new BitSet();
 
     /** The outputs whose statements now have other column names. */
     private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
@@ -47,7 +58,7 @@ public final class OutcomeReplay {
                 ? List.of()
                 : signature.interaction().undoneWrites();
         unorderedWrites = new ArrayList<>(undoneWrites);
-        unorderedWrites.removeIf(write -> write.index() != OutcomeSignature.UndoneWrite.UNORDERED);
+        unorderedWrites.removeIf(write -> write.index() >= 0);
         if (signature == null
                 && outcome.id() instanceof TransactionId.Request
                 && outcome.timestamp() < horizon.expiryTimestamp()) {
@@ -69,6 +80,35 @@ public final class OutcomeReplay {
 
     static OutcomeSignature createDefinitionSignature(long digest) {
         return OutcomeSignature.create(new long[] {digest}, null);
+    }
+
+    /**
+     * Makes the writes of earlier blocks, after the first {@code repeatedCount}, answer the statements that repeat them in order.
+     * The client may have left those blocks out, so the statements are still compared with the committed ones.
+     */
+    void expectEarlierWrites(long repeatedCount) {
+        undoneWrites.stream()
+                .filter(OutcomeSignature.UndoneWrite::isOfEarlierBlock)
+                .skip(repeatedCount)
+                .forEach(expectedEarlierWrites::add);
+    }
+
+    /** Declares that the further statements do not belong to an earlier block. */
+    void skipEarlierWrites() {
+        expectedEarlierWrites.clear();
+    }
+
+    List<OutcomeSignature.UndoneWrite> getAnsweredEarlierWrites() {
+        return answeredEarlierWrites;
+    }
+
+    /** Returns TM001 if a statement that the client has not rolled back has returned another row count than it committed with. */
+    @Nullable
+    SqlError findRowCountError() {
+        return contradictedIndexes.isEmpty()
+                ? null
+                : OutcomeErrors.createResultsUnavailable(
+                        outcome, "this session has received the row counts of a block that was rolled back before it");
     }
 
     /** Compares only the writes that took effect, for a caller that has already answered the others. */
@@ -108,16 +148,56 @@ public final class OutcomeReplay {
             return null;
         }
         outputIndex = index;
+        StatementOutput earlier = replayEarlierWrite(statement, planned);
+        if (earlier != null) {
+            return earlier;
+        }
+        StatementOutput output = replayWrite(statement, planned);
+        skipEarlierWrites();
+        return output;
+    }
+
+    private @Nullable StatementOutput replayEarlierWrite(Statement statement, LiveStatement planned) {
+        OutcomeSignature.UndoneWrite earlier = expectedEarlierWrites.peek();
+        if (earlier == null || earlier.digest() != statement.digest().getAsLong()) {
+            return null;
+        }
+        answeredEarlierWrites.add(expectedEarlierWrites.remove());
+        unorderedWrites.remove(earlier);
+        boolean mayBeCommitted = takeUndoneWrite(earlier.digest()) == null && isNextOutput(statement, planned);
+        StatementOutput output = replayWriteOfOtherBlock(earlier, planned);
+        if (mayBeCommitted) {
+            answeredIndexes.removeLast();
+            contradictedIndexes.set(
+                    outputIndex, outcome.outputs().get(outputIndex).rowCount() != output.rowCount());
+            takeOutput(outputIndex, statement);
+        }
+        return output;
+    }
+
+    private StatementOutput replayWrite(Statement statement, LiveStatement planned) {
         OutcomeSignature.UndoneWrite undone = undoneIndex == undoneWrites.size()
                 ? null
                 : takeUndoneWrite(statement.digest().getAsLong());
         if (undone != null) {
             return replayUndoneWrite(undone, planned);
         }
-        if (index == outcome.outputs().size() || !isRecordedAt(index, statement, planned)) {
-            return replayUnorderedWrite(statement, planned);
+        return isNextOutput(statement, planned) && !continuesUndoneWrites(statement)
+                ? takeOutput(outputIndex, statement)
+                : replayUnorderedWrite(statement, planned);
+    }
+
+    private boolean isNextOutput(Statement statement, LiveStatement planned) {
+        return outputIndex < outcome.outputs().size() && isRecordedAt(outputIndex, statement, planned);
+    }
+
+    /** Returns whether {@code statement} matches an unordered write, and cannot commit because an undone write precedes it. */
+    private boolean continuesUndoneWrites(Statement statement) {
+        if (unorderedWrites.isEmpty() || !answeredIndexes.contains(-1)) {
+            return false;
         }
-        return takeOutput(index, statement);
+        long digest = statement.digest().getAsLong();
+        return unorderedWrites.stream().anyMatch(write -> write.digest() == digest);
     }
 
     private StatementOutput replayUnorderedWrite(Statement statement, LiveStatement planned) {
@@ -134,7 +214,10 @@ public final class OutcomeReplay {
         if (index < 0) {
             throw createMismatch();
         }
-        OutcomeSignature.UndoneWrite undone = unorderedWrites.remove(index);
+        return replayWriteOfOtherBlock(unorderedWrites.remove(index), planned);
+    }
+
+    private StatementOutput replayWriteOfOtherBlock(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
         if (undone.rowCount() > 0 && planned.returnsRows()) {
             // TM001 would tell the client that the later transactions of its pipeline are committed too.
             throw OutcomeErrors.createRestSkipped(OutcomeErrors.createResultsUnavailable(
@@ -181,6 +264,7 @@ public final class OutcomeReplay {
             int index = answeredIndexes.removeLast();
             outputIndex = index < 0 ? outputIndex : index;
         }
+        contradictedIndexes.clear(outputIndex, outcome.outputs().size());
     }
 
     /** Throws unless the answered statements are exactly the writes that took effect. */

@@ -103,7 +103,12 @@ final class ResubmittableTransaction implements Transaction {
         ClusterSnapshot clusterSnapshot = delegate.takeSnapshot(cancellation);
         Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, clusterSnapshot, cancellation);
         checkedId = id;
-        return outcome == null ? null : new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
+        if (outcome == null) {
+            return null;
+        }
+        OutcomeReplay found = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
+        found.expectEarlierWrites(sent.countWritesOfEarlierBlocks());
+        return found;
     }
 
     /** {@code isAborting} is whether the batch is evaluated only to be rolled back, by a last statement that fails to plan. */
@@ -166,7 +171,7 @@ final class ResubmittableTransaction implements Transaction {
 
     @Override
     public List<OutcomeSignature.UndoneWrite> undoAllWrites() {
-        return sent.undoAllWrites();
+        return replay == null ? sent.undoAllWrites() : replay.getAnsweredEarlierWrites();
     }
 
     @Override
@@ -192,8 +197,9 @@ final class ResubmittableTransaction implements Transaction {
             }
             return delegate.commit(steps, lastId, cancellation);
         }
-        List<StatementResult> results =
-                new ArrayList<>(Collections.nCopies(replayedCount, new StatementResult(0, UpdateCursor.of(List.of()))));
+        replay.skipEarlierWrites();
+        List<StatementResult> results = new ArrayList<>(Collections.nCopies(
+                replayedCount, new StatementResult(0, UpdateCursor.of(List.of()), replay.findRowCountError())));
         try {
             for (Step step : steps.subList(0, endIndex)) {
                 results.add(

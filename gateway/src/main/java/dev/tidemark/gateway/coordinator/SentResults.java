@@ -46,6 +46,12 @@ final class SentResults {
         unorderedWrites = unordered;
     }
 
+    long countWritesOfEarlierBlocks() {
+        return unorderedWrites.stream()
+                .filter(OutcomeSignature.UndoneWrite::isOfEarlierBlock)
+                .count();
+    }
+
     boolean hasUndoneWrites() {
         return !undoneWrites.isEmpty();
     }

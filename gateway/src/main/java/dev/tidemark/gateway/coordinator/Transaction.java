@@ -82,7 +82,10 @@ public interface Transaction extends AutoCloseable {
         return List.of();
     }
 
-    /** Makes the outcome of the first transaction that commits list {@code writes}, which are unordered. */
+    /**
+     * Makes the outcome of the first transaction that commits list {@code writes}, which have a negative index. A resubmission
+     * continues after those of earlier blocks.
+     */
     default void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> writes) {}
 
     /** Returns what the transaction is doing. Any thread may call this method. */

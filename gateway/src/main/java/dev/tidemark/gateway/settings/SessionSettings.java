@@ -29,6 +29,7 @@ public final class SessionSettings {
     private @Nullable SettingValues reported;
     private @Nullable RequestId requestId;
     private @Nullable RequestIdEnd requestIdEnd;
+    private long requestIdAssignmentNumber;
     private long commitTimestamp;
     private long readTimestamp;
     private boolean commitTimestampChanged;
@@ -116,6 +117,7 @@ public final class SessionSettings {
         if (!position.hasUncommittedWrite()) {
             try {
                 requestId = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
+                requestIdAssignmentNumber++;
             } catch (SqlException e) {
                 requestIdEnd = RequestIdEnd.REFUSED;
                 throw e;
@@ -207,6 +209,11 @@ public final class SessionSettings {
     /** Returns the client's name for the transaction that commits after {@code index} others have, or null if it gave none. */
     public TransactionId.@Nullable Request peekRequestId(int index) {
         return requestId == null ? null : requestId.getId(index);
+    }
+
+    /** Returns a number that changes with each assignment of the request id, even of an equal one. */
+    public long getRequestIdAssignmentNumber() {
+        return requestIdAssignmentNumber;
     }
 
     /** Returns whether an earlier transaction of the pipeline or chain has committed under the request id. */

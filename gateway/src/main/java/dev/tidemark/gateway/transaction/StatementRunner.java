@@ -117,6 +117,9 @@ final class StatementRunner {
         if (atomic && queue.hasWrites()) {
             getTransaction().enableAtomicMode();
         }
+        if (queue.hasWrites() && getBufferedCount() == 0) {
+            getTransaction().setUnorderedWrites(unorderedWrites.listWrites());
+        }
         queue.answerPrefix(statements.size(), index -> {
             QueuedStatement queued = statements.get(index);
             StatementResult result;
@@ -317,7 +320,7 @@ final class StatementRunner {
     /** Closes a transaction that records no outcome, and leaves its writes to the next outcome of the request id. */
     void abandonTransaction() {
         if (transaction != null && resources.settings().peekRequestId() != null) {
-            transaction.undoAllWrites().forEach(unorderedWrites::addWrite);
+            transaction.undoAllWrites().forEach(unorderedWrites::addWriteOfUndoneBlock);
         }
         closeTransaction();
     }

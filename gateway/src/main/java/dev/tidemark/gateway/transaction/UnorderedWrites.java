@@ -10,20 +10,25 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the {@link UndoneWrite#UNORDERED} writes for the next outcome of a session's request id. For the session's thread only. */
+/** Collects the {@link UndoneWrite#UNORDERED} and {@link UndoneWrite#EARLIER_BLOCK} writes for the next outcome of a session's request id. For the session's thread only. */
 final class UnorderedWrites {
     private final SessionSettings settings;
     private final List<UndoneWrite> writes = new ArrayList<>(0);
     private TransactionId.@Nullable Request id;
+    private long assignmentNumber;
 
     UnorderedWrites(SessionSettings settings) {
         this.settings = settings;
     }
 
-    void addWrite(UndoneWrite write) {
+    void addWriteOfUndoneBlock(UndoneWrite write) {
+        addWrite(write.withIndex(UndoneWrite.EARLIER_BLOCK));
+    }
+
+    private void addWrite(UndoneWrite write) {
         discardWritesOfOtherId();
         if (id != null && writes.size() < OutcomeSignature.MAX_UNDONE_WRITE_COUNT) {
-            writes.add(write.toUnordered());
+            writes.add(write);
         }
     }
 
@@ -46,6 +51,10 @@ final class UnorderedWrites {
         if (!Objects.equals(id, settings.peekRequestId())) {
             id = settings.peekRequestId();
             discardWrites();
+        } else if (assignmentNumber != settings.getRequestIdAssignmentNumber()) {
+            // The client has set the id for a new attempt, and a resubmission need not repeat the earlier ones.
+            writes.replaceAll(write -> write.withIndex(UndoneWrite.UNORDERED));
         }
+        assignmentNumber = settings.getRequestIdAssignmentNumber();
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,8 @@ class ResubmissionTest extends ProtocolFixture {
     private static final String LARGE_INCREMENT = INCREMENT + " RETURNING repeat('x', 1100000)";
 
     private static final String ATOMIC_MODE = "SET tidemark.pipeline_mode = atomic";
+
+    private static final String UPDATE_ALL = "UPDATE t SET v = v + 1";
 
     private String id;
     private String setId;
@@ -117,16 +121,92 @@ class ResubmissionTest extends ProtocolFixture {
         ExpectedFailure.expectFailure("K94", () -> assertThat(response).doesNotContain("E("));
     }
 
-    @Test
-    void undoneWriteKeepsItsRowCountBeforeAnEqualCommittedOne() throws Exception {
+    /** The first argument of each format inserts a row, and the second updates all rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%1$s; %2$s; ROLLBACK AND CHAIN; %2$s",
+                "%2$s; ROLLBACK AND CHAIN; %1$s; %2$s; ROLLBACK AND CHAIN; %1$s; %2$s",
+                "%2$s; ROLLBACK AND CHAIN; %1$s; %2$s; ROLLBACK AND CHAIN; SAVEPOINT a; %2$s; %2$s; ROLLBACK TO a; %2$s",
+                "%1$s; %2$s; ROLLBACK; BEGIN; %3$s; %2$s"
+            })
+    void undoneWriteKeepsItsRowCountBeforeAnEqualCommittedOne(String format) {
         client.runQuery(ATOMIC_MODE);
-        String update = "UPDATE t SET v = v + 1";
-        String request =
-                String.join(";", "BEGIN", setId, formatInsert(9), update, "ROLLBACK AND CHAIN", update, "COMMIT");
+        String request = "BEGIN;" + setId + ";" + format.formatted(formatInsert(9), UPDATE_ALL, setId) + "; COMMIT";
         String first = client.runQuery(request);
-        String response = client.runQuery(request);
-        assertThat(readTable()).isEqualTo("0=1");
-        ExpectedFailure.expectFailure("K193", () -> assertThat(response).isEqualTo(first));
+        String table = readTable();
+        assertThat(client.runQuery(request)).isEqualTo(first).doesNotContain("E(");
+        assertThat(readTable()).isEqualTo(table).startsWith("0=1");
+    }
+
+    @Test
+    void resubmissionWithoutUndoneBlockNeverCommitsWithItsRowCount() {
+        String begin = "BEGIN;" + setId + ";" + UPDATE_ALL;
+        client.runQuery(ATOMIC_MODE);
+        assertThat(client.runQuery(begin + "; ROLLBACK AND CHAIN")).contains("C(UPDATE 1)");
+        observer.runQuery(formatInsert(1));
+        client.runQuery(UPDATE_ALL + "; COMMIT");
+
+        assertThat(client.runQuery(begin + "; COMMIT")).endsWith("C(UPDATE 2) C(COMMIT) Z(I)");
+        assertThat(client.runQuery(begin)).endsWith("C(UPDATE 1) Z(T)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(TM001) Z(I)");
+        client.runQuery(begin);
+        assertThat(client.runQuery("COMMIT AND CHAIN;" + formatInsert(2) + "; COMMIT"))
+                .isEqualTo("E(TM001) Z(I)");
+        assertThat(readTable()).isEqualTo("0=1 1=1 2=0");
+    }
+
+    @Test
+    void resubmissionNeedNotRepeatAnEarlierAttempt() {
+        String attempt = "BEGIN;" + setId + ";" + formatInsert(0) + " RETURNING id";
+        assertThat(client.runQuery(attempt)).endsWith("E(23505) Z(E)");
+        observer.runQuery("DELETE FROM t");
+        client.runQuery("ROLLBACK;" + attempt + "; COMMIT");
+        assertThat(client.runQuery(attempt)).endsWith("D(0) C(INSERT 0 1) Z(T)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+    }
+
+    /** Few distinct statements make equal writes with different results common. */
+    @Test
+    void randomChainsReturnTheirFirstResults() {
+        List<String> statements = List.of(
+                UPDATE_ALL,
+                UPDATE_ALL,
+                formatInsert(1),
+                formatInsert(2),
+                "DELETE FROM t WHERE id > 0",
+                "SAVEPOINT a",
+                "ROLLBACK TO a",
+                "ROLLBACK AND CHAIN; SAVEPOINT a",
+                "ROLLBACK AND CHAIN; SAVEPOINT a",
+                "COMMIT AND CHAIN; SAVEPOINT a");
+        Random random = new Random(193);
+        client.runQuery(ATOMIC_MODE);
+        for (int round = 0; round < 100; round++) {
+            createId();
+            List<String> request = new ArrayList<>();
+            List<String> responses = new ArrayList<>();
+            request.add("BEGIN;" + setId + "; SAVEPOINT a");
+            while (responses.size() < request.size()) {
+                responses.add(client.runQuery(request.getLast()));
+                if (request.getLast().contains("CHAIN")) {
+                    observer.runQuery(statements.get(2 + random.nextInt(3)));
+                }
+                if (responses.getLast().endsWith("Z(E)")) {
+                    request.add(statements.get(6 + random.nextInt(2)));
+                } else if (responses.getLast().endsWith("Z(T)")) {
+                    request.add(
+                            request.size() < 14
+                                    ? statements.get(random.nextInt(statements.size()))
+                                    : UPDATE_ALL + "; COMMIT");
+                }
+            }
+            String table = readTable();
+            assertThat(request.stream().map(client::runQuery).toList())
+                    .as("%s", request)
+                    .isEqualTo(responses);
+            assertThat(readTable()).isEqualTo(table);
+        }
     }
 
     @Test
