@@ -15,11 +15,16 @@ other DDL takes the catalog's version, the step is removed from the workspace an
 
 Checking the statement first and committing afterwards was rejected, because a timeout or a concurrent write could still fail it in between.
 
-Two limits remain. A step that has written to a stage cannot be removed, so beside other DDL the pipeline gets 40001. Writes of more than
-500,000 rows or 64 MiB leave the memory, so outside a block they also go to a temporary file, which the step scans (`SpilledWrites`). A step that
-looks rows up, as a join does, would scan it once for each batch of keys. Before such a step, or if the file fails, the writes still commit first.
+A step that has written to a stage cannot be removed, so beside DDL that changes its plan the pipeline gets 40001.
+
+Writes of more than 500,000 rows or 64 MiB leave the memory, so outside a block they also go to a temporary file per table (`SpilledWrites`).
+The first fix only scanned that file, and still committed the writes first if the step looked rows up, as a join does, or if the file failed.
+`SpilledRows` now sorts a copy for each list of columns that the step looks up, and a read of a materialized view sees the rows as changes.
+
+## Cost
+
+If the file fails (a full disk, or more than 32 GiB for one table), a step that reads that table gets its error and nothing commits.
 
 ## Test
 
-`WritesBeforeDdlTest`, and `RandomPipelineTest`.
-`KnownTransactionIssuesTest.largeBlindWriteRollsBackWithTheFailedDdlAfterIt` is expected to fail.
+`WritesBeforeDdlTest`, `SpilledRowsTest` and `RandomPipelineTest`.

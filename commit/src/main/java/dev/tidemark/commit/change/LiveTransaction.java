@@ -77,11 +77,9 @@ public final class LiveTransaction implements AutoCloseable {
         router.enableSpilling();
     }
 
-    /** Lets further statements read those files, each read by a scan. Returns false if the rows of a write are missing. */
-    public boolean tryReadingSpilledWrites() {
-        readsSpilledWrites =
-                router.getSpilledWrites() instanceof SpilledWrites spilled && spilled.coversStatements(statements);
-        return readsSpilledWrites;
+    /** Lets further statements read those files. No blind write may follow them. */
+    public void exposeSpilledWrites() {
+        readsSpilledWrites = router.getSpilledWrites() != null;
     }
 
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
@@ -156,7 +154,7 @@ public final class LiveTransaction implements AutoCloseable {
         while (error == null && succeededCount < statementCount) {
             LiveStatement statement = statements.get(succeededCount);
 
-            statement.setSource(createSource(source, overlay));
+            statement.setSource(createSource(statement, overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
         }
@@ -535,18 +533,22 @@ public final class LiveTransaction implements AutoCloseable {
             host.getCancellation().throwIfCancelled();
             List<TableChanges> previousChanges = statement.getVisibleChanges();
             int index = succeededCount;
-            statement.setSource(createSource(source, previousOverlay));
+            statement.setSource(createSource(statement, previousOverlay));
             statement.advanceTimestamp(timestamp, router);
             finishStatement(statement);
             previousOverlay.applyStatement(index, statement, previousChanges);
         }
     }
 
-    private DataSource createSource(DataSource committed, Overlay previous) {
-        DataSource base = readsSpilledWrites
+    private DataSource createSource(LiveStatement statement, Overlay previous) {
+        DataSource base = readsSpilledWrites && statement.readsTables()
                 ? Objects.requireNonNull(router.getSpilledWrites())
-                        .createSource(committed, statements.subList(0, succeededCount))
-                : committed;
+                        .createSource(source, statements.subList(0, succeededCount))
+                : source;
+        return createSource(base, previous);
+    }
+
+    private DataSource createSource(DataSource base, Overlay previous) {
         return new OverlaySource(base, catalog, timestamp, overlay, previous);
     }
 }

@@ -1,114 +1,121 @@
 package dev.tidemark.commit.change;
 
+import com.google.common.collect.Sets;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.sort.SpillQueue;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the rows of blind writes that are too large for memory in temporary files, for a DDL statement after them. Not thread-safe. */
+/**
+ * Keeps the rows of blind writes that are too large for memory in temporary files, for a DDL statement after them. No such write
+ * can be undone, so the writes of a table share one file. Not thread-safe.
+ */
 final class SpilledWrites {
-    private final Map<LiveStatement, SpillQueue> rowsByWrite = new IdentityHashMap<>(0);
+    private final Map<Integer, SpilledRows> rowsByTable = new HashMap<>(0);
+    /** Why the file of a table is missing. Only a statement that reads the table gets that error. */
+    private final Map<Integer, SqlError> errorsByTable = new HashMap<>(0);
+
+    private final Set<LiveStatement> writes = Sets.newIdentityHashSet();
     private final TransactionHost host;
-    private boolean failed;
 
     SpilledWrites(TransactionHost host) {
         this.host = host;
     }
 
-    /** Adds {@code update}, which {@code write} does not keep in memory. If the file fails, all rows are discarded. */
+    /** Adds {@code update}, which {@code write} does not keep in memory. */
     void addUpdate(LiveStatement write, TableUpdate update) {
-        if (failed || write.readsTables() || !writesTable(write, update.tableId())) {
+        TableDefinition table = Objects.requireNonNull(write.getTargetTable());
+        if (write.readsTables() || table.id() != update.tableId() || errorsByTable.containsKey(table.id())) {
             return;
         }
+        writes.add(write);
         try {
-            rowsByWrite.computeIfAbsent(write, _ -> new SpillQueue()).add(new Update(update.row(), update.diff()));
-        } catch (SqlException _) {
-            failed = true;
-            close();
+            rowsByTable
+                    .computeIfAbsent(table.id(), _ -> new SpilledRows(table.primaryKey(), host.getDataflowLimits()))
+                    .addUpdate(new Update(update.row(), update.diff()));
+        } catch (SqlException e) {
+            errorsByTable.put(table.id(), e.getError());
+            if (rowsByTable.remove(table.id()) instanceof SpilledRows incomplete) {
+                incomplete.close();
+            }
         }
-    }
-
-    /** Returns whether the rows of each of {@code statements} are in memory or in a file. */
-    boolean coversStatements(List<LiveStatement> statements) {
-        return statements.stream()
-                .allMatch(statement -> !statement.isOnlyStaged() || rowsByWrite.containsKey(statement));
     }
 
     /** Returns the rows of {@code committed} together with the spilled ones, for the statement that follows {@code earlier}. */
     DataSource createSource(DataSource committed, List<LiveStatement> earlier) {
-        return new Source(committed, List.copyOf(earlier));
+        if (writes.isEmpty()) {
+            return committed;
+        }
+        Set<Integer> uncoveredTableIds = earlier.stream()
+                .filter(statement -> statement.isOnlyStaged() && !writes.contains(statement))
+                .map(write -> Objects.requireNonNull(write.getTargetTable()).id())
+                .collect(Collectors.toSet());
+        return new Source(committed, uncoveredTableIds, 0);
     }
 
     void close() {
-        rowsByWrite.values().forEach(SpillQueue::close);
-        rowsByWrite.clear();
+        rowsByTable.values().forEach(SpilledRows::close);
     }
 
-    private static boolean writesTable(LiveStatement statement, int tableId) {
-        return statement.getTargetTable() instanceof TableDefinition table && table.id() == tableId;
-    }
-
-    /** Blind writes insert the same rows at every timestamp, so they add no changes. */
     final class Source implements DataSource {
         private final DataSource committed;
-        private final List<LiveStatement> earlier;
+        private final Set<Integer> uncoveredTableIds;
+        /** The timestamp at which the spilled rows appear. It is 0 except in a view source: blind writes are the same at all. */
+        private final long insertionTimestamp;
 
-        private Source(DataSource committed, List<LiveStatement> earlier) {
+        private Source(DataSource committed, Set<Integer> uncoveredTableIds, long insertionTimestamp) {
             this.committed = committed;
-            this.earlier = earlier;
+            this.uncoveredTableIds = uncoveredTableIds;
+            this.insertionTimestamp = insertionTimestamp;
         }
 
-        /** Returns whether this source has all changes of the table {@code tableId} that are not in memory. */
+        /**
+         * Returns whether this source has all changes of the table {@code tableId} that are not in memory.
+         *
+         * @throws SqlException the error of that table's file
+         */
         boolean coversTable(int tableId) {
-            return coversStatements(listWrites(tableId));
+            if (errorsByTable.get(tableId) instanceof SqlError error) {
+                throw error.toException();
+            }
+            return !uncoveredTableIds.contains(tableId);
         }
 
         @Override
         public UpdateCursor read(ReadSpec spec, long timestamp) {
-            List<UpdateCursor> cursors = new ArrayList<>(List.of(committed.read(spec, timestamp)));
-            for (LiveStatement write : listWrites(spec.tableId())) {
-                if (rowsByWrite.get(write) instanceof SpillQueue rows) {
-                    cursors.add(selectRows(rows.openCursor(), spec));
-                }
-            }
-            return Cursors.concatenate(cursors);
+            UpdateCursor rows = committed.read(spec, timestamp);
+            return timestamp >= insertionTimestamp ? appendSpilledRows(rows, spec) : rows;
         }
 
         @Override
         public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-            return committed.readChanges(spec, afterTimestamp, timestamp);
+            UpdateCursor changes = committed.readChanges(spec, afterTimestamp, timestamp);
+            return afterTimestamp < insertionTimestamp && timestamp >= insertionTimestamp
+                    ? appendSpilledRows(changes, spec)
+                    : changes;
         }
 
-        private List<LiveStatement> listWrites(int tableId) {
-            return earlier.stream()
-                    .filter(statement -> writesTable(statement, tableId))
-                    .toList();
+        @Override
+        public @Nullable DataSource openViewSource(long timestamp) {
+            DataSource viewSource = committed.openViewSource(timestamp);
+            return viewSource == null ? null : new Source(viewSource, uncoveredTableIds, timestamp);
         }
 
-        private UpdateCursor selectRows(UpdateCursor rows, ReadSpec spec) {
-            RowSelector selector = RowSelector.compile(spec);
-            return Cursors.create(
-                    () -> {
-                        host.getCancellation().throwIfCancelled();
-                        List<Update> batch = rows.next();
-                        return batch == null
-                                ? null
-                                : Updates.accumulate(
-                                        spec,
-                                        batch.stream()
-                                                .filter(update -> selector.matches(update.row()))
-                                                .toList());
-                    },
-                    rows::close);
+        private UpdateCursor appendSpilledRows(UpdateCursor updates, ReadSpec spec) {
+            return rowsByTable.get(spec.tableId()) instanceof SpilledRows rows
+                    ? Cursors.concatenate(List.of(updates, rows.readRows(spec, host.getCancellation())))
+                    : updates;
         }
     }
 }

@@ -1,17 +1,21 @@
 package dev.tidemark.dataflow.sort;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -93,22 +97,51 @@ public final class SpillStore implements AutoCloseable {
     public MergeReader findRows(Bytes lowerPrefix, Bytes upperPrefix) {
         MergeReader current = reader;
         if (current == null || modified || (current.isBehind(lowerPrefix) && findCompactionStart() < runs.size())) {
-            finishRuns();
-            if (current != null) {
-                compactRuns();
-            }
-            while (runs.size() > 2 && sumMergeBytes(runs) > maxMergeBytes) {
-                mergeRunGroups();
-            }
-            runHeapBytes = sumMergeBytes(runs)
-                    + runs.stream().mapToLong(SortedRun::heapBytes).sum();
-            updateReservation();
+            prepareRuns(current != null);
             current = new MergeReader(runs);
             reader = current;
             modified = false;
         }
         current.seek(lowerPrefix, upperPrefix);
         return current;
+    }
+
+    /** Returns the rows whose key starts with one of {@code prefixes}. Iterators are independent, and no other call may follow. */
+    public Iterator<Update> iteratePrefixes(SortedSet<Bytes> prefixes) {
+        MergeReader ownReader = createIndependentReader();
+        return Iterators.concat(Iterators.transform(prefixes.iterator(), prefix -> {
+            ownReader.seek(prefix, prefix);
+            return ownReader.iterateUpdates();
+        }));
+    }
+
+    /** As {@link #iteratePrefixes}, for all prefixes from {@code lowerPrefix} on. */
+    public Iterator<Update> iterateFrom(Bytes lowerPrefix) {
+        MergeReader ownReader = createIndependentReader();
+        ownReader.seek(lowerPrefix, Bytes.EMPTY);
+        return ownReader.iterateUpdates();
+    }
+
+    private MergeReader createIndependentReader() {
+        if (modified) {
+            prepareRuns(true);
+            modified = false;
+        }
+        return new MergeReader(runs);
+    }
+
+    /** {@code isCompacting} is whether more than one pass follows. */
+    private void prepareRuns(boolean isCompacting) {
+        finishRuns();
+        if (isCompacting) {
+            compactRuns();
+        }
+        while (runs.size() > 2 && sumMergeBytes(runs) > maxMergeBytes) {
+            mergeRunGroups();
+        }
+        runHeapBytes = sumMergeBytes(runs)
+                + runs.stream().mapToLong(SortedRun::heapBytes).sum();
+        updateReservation();
     }
 
     private void addEntry(byte[] key, int keyLength, Row row, long diff) {

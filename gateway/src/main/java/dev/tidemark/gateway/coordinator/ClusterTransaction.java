@@ -171,7 +171,7 @@ final class ClusterTransaction implements Transaction {
     public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
         beginCall(cancellation);
 
-        Workspace current = openWorkspace();
+        Workspace current = openWorkspaceForWrites();
         removeUnanswered(current);
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
         current.getLive().prefetchReads();
@@ -181,12 +181,9 @@ final class ClusterTransaction implements Transaction {
     public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
         beginCall(cancellation);
-        Workspace current = openWorkspace();
+        Workspace current = openWorkspaceForWrites();
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
-        if (expectsDdl) {
-            live.enableSpilling();
-        }
         boolean areKeysChecked = evaluateNext(current, statement, () -> {
             LiveStatement write = live.getStatements().get(index);
             if (write.readsTables()) {
@@ -510,6 +507,14 @@ final class ClusterTransaction implements Transaction {
         }
         workspace = new Workspace(services, state, clusterSnapshot, false);
         return workspace;
+    }
+
+    private Workspace openWorkspaceForWrites() {
+        Workspace current = openWorkspace();
+        if (expectsDdl) {
+            current.getLive().enableSpilling();
+        }
+        return current;
     }
 
     private void removePrefetched(Workspace current) {

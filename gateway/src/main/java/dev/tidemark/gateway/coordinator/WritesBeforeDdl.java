@@ -5,9 +5,6 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,31 +34,6 @@ public final class WritesBeforeDdl {
         statementCount = workspace.getLive().getStatements().size();
     }
 
-    /** Makes the rows of the writes visible to {@code stepWrites}, which are planned for {@code catalog}, or returns false. */
-    public boolean tryExposeRows(List<Statement> stepWrites, Catalog catalog) {
-        if (stepWrites.isEmpty() || !hasUnreadableWrite()) {
-            return true;
-        }
-        // Each batch of look-ups would scan all spilled rows.
-        boolean looksUpRows = stepWrites.stream()
-                .anyMatch(write -> Plans.containsNode(
-                        write.planner().apply(catalog).getPlan().source(),
-                        node -> node instanceof Plan.Join
-                                || node instanceof Plan.ViewScan
-                                || node instanceof Plan.TopK));
-        return !looksUpRows && workspace.getLive().tryReadingSpilledWrites();
-    }
-
-    /** Returns whether a write was too large to keep its rows in memory. */
-    private boolean hasUnreadableWrite() {
-        LiveTransaction live = workspace.getLive();
-        return live.isStaged()
-                && live.getStatements().stream()
-                        .anyMatch(statement -> !statement.isDiscarded()
-                                && statement.getRowCount() > 0
-                                && statement.getEffect().changes().isEmpty());
-    }
-
     /**
      * Commits the writes and, at the next timestamp, the step {@code planned}; or neither.
      *
@@ -85,6 +57,7 @@ public final class WritesBeforeDdl {
             }
             throw e.toError().toException();
         }
+        workspace.getLive().exposeSpilledWrites();
         step.writes().forEach(workspace::add);
         List<Boundary> boundaries = List.of(
                 new Boundary(statementCount, id, false),

@@ -90,16 +90,8 @@ public final class DdlCommitter {
             boolean completesStatement,
             Cancellation cancellation) {
         if (completesStatement && earlier != null) {
-            if (earlier.writes().tryExposeRows(writes, catalog)) {
-                return commitWithEarlierWrites(
-                        earlier,
-                        new CatalogChange(catalog, writes, allocateId(requestId), digest, rebaser),
-                        cancellation);
-            }
-            // The statement could not read them, and refusing it would fail every script that loads a table and then
-            // joins it.
-            commitEarlierWrites();
-            return null;
+            return commitWithEarlierWrites(
+                    earlier, new CatalogChange(catalog, writes, allocateId(requestId), digest, rebaser), cancellation);
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         TransactionId id = completesStatement ? allocateId(requestId) : runner.allocateInternalTransactionId();

@@ -4,10 +4,8 @@ import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.clients.PgBouncer;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
@@ -51,19 +49,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
     void closeSessions() throws SQLException {
         client.close();
         other.close();
-    }
-
-    @Test
-    void largeBlindWriteRollsBackWithTheFailedDdlAfterIt() throws Exception {
-        assertThatThrownBy(
-                        () -> executeAll(
-                                client,
-                                formatLoad(510_000)
-                                        + "; CREATE TABLE ratios AS SELECT p.id / trips AS n FROM parcels p JOIN trucks t ON t.id = truck_id"))
-                .hasFieldOrPropertyWithValue("SQLState", "22012");
-        long rowCount = readLong(other, "SELECT count(*) FROM parcels");
-
-        expectFailure("K18", () -> assertThat(rowCount).isZero());
     }
 
     @Test

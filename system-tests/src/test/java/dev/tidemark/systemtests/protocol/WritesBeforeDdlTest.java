@@ -83,7 +83,11 @@ class WritesBeforeDdlTest extends ProtocolFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"ALTER TABLE docks ADD CHECK (id < 510000), 23514", "CREATE UNIQUE INDEX ON docks (code), 23505"})
+    @CsvSource({
+        "ALTER TABLE docks ADD CHECK (id < 510000), 23514",
+        "CREATE UNIQUE INDEX ON docks (code), 23505",
+        "CREATE TABLE copied AS SELECT 1 / v AS n FROM docks JOIN t ON t.id = docks.id - 7, 22012"
+    })
     void spilledWriteRollsBackWithFailedStatement(String ddl, String sqlState) {
         assertThat(client.runPipeline(formatLoad(510_000), "INSERT INTO docks VALUES (0, 1)", ddl))
                 .endsWith("C(INSERT 0 1) E(" + sqlState + ") Z(I)");
@@ -103,6 +107,25 @@ class WritesBeforeDdlTest extends ProtocolFixture {
         assertThat(observer.queryRow("SELECT * FROM copied"))
                 .startsWith("510002,")
                 .isEqualTo(observer.queryRow(totals));
+    }
+
+    @Test
+    void statementLooksUpSpilledRows() {
+        String query = """
+                SELECT (SELECT sum(code) FROM t JOIN docks ON docks.id = t.v),
+                       (SELECT count(*) FROM t JOIN docks ON docks.id BETWEEN t.v - 2 AND t.v + 2) AS range_count,
+                       (SELECT code FROM docks ORDER BY id DESC LIMIT 1),
+                       (SELECT n FROM derived_view)""";
+        assertThat(
+                        observer.runPipeline(
+                                "INSERT INTO docks VALUES (-2, -2)",
+                                "INSERT INTO t VALUES (1, -2), (2, 400000)",
+                                "CREATE MATERIALIZED VIEW derived_view AS SELECT count(*) AS n FROM docks, t WHERE t.id = code * 0"))
+                .doesNotContain("E(");
+        assertThat(client.runPipeline(
+                        formatLoad(510_000), "INSERT INTO docks VALUES (0, 1)", "CREATE TABLE copied AS " + query))
+                .doesNotContain("E(");
+        assertThat(observer.queryRow("SELECT * FROM copied")).isEqualTo("399999,11,510000,510002");
     }
 
     @Test
