@@ -259,6 +259,11 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public boolean hasReplayed() {
+        return replay != null || state.hasReplayed();
+    }
+
+    @Override
     public Progress getProgress() {
         return delegate.getProgress();
     }

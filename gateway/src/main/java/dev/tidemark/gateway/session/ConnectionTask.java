@@ -34,9 +34,11 @@ public final class ConnectionTask implements Runnable {
             activity = services.registry()
                     .registerConnection(
                             connection, services.coordinator().getOutcomes().getKnownTimestamp());
-            SessionSettings settings = new Handshake(services, reader, writer, activity).run();
+            Handshake handshake = new Handshake(services, reader, writer, activity);
+            SessionSettings settings = handshake.run();
             try (WorkAccount work = new WorkAccount(services.admission(), activity::getCancellation);
-                    Session session = new Session(services, reader, writer, memory, work, activity, settings)) {
+                    Session session = new Session(
+                            services, reader, writer, memory, work, activity, settings, handshake.isPgJdbc())) {
                 connection.setOutputWaiter(new StalledClientPolicy(work, memory.getContext(), reader, activity));
                 ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)
                         .run(() -> work.getMemory().run(session::run));

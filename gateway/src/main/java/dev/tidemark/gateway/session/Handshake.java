@@ -46,6 +46,7 @@ final class Handshake {
     private final MessageWriter writer;
     private final SessionActivity activity;
     private final Runnable interruptCheck;
+    private boolean isPgJdbc;
 
     Handshake(GatewayServices services, MessageReader reader, MessageWriter writer, SessionActivity activity) {
         this.services = services;
@@ -60,6 +61,9 @@ final class Handshake {
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         StartupPacket.Startup startup = readStartup();
         Map<String, String> parameters = startup.parameters();
+        isPgJdbc = "UTF8".equals(parameters.get("client_encoding"))
+                && "ISO".equals(parameters.get("DateStyle"))
+                && parameters.containsKey("TimeZone");
         negotiateVersion(startup);
         String userName = parameters.getOrDefault("user", "");
         if (userName.isEmpty()) {
@@ -86,6 +90,11 @@ final class Handshake {
         writer.writeAuthentication(Authentication.OK, "");
         writer.writeBackendKeyData(activity.getProcessId(), activity.getSecretKey());
         return settings;
+    }
+
+    /** Returns whether the startup packet had the parameters that pgJDBC always sends. PgBouncer does not forward them. */
+    boolean isPgJdbc() {
+        return isPgJdbc;
     }
 
     private StartupPacket.Startup readStartup() {

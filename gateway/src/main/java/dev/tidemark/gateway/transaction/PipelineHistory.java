@@ -13,6 +13,7 @@ final class PipelineHistory {
 
     private final List<Entry> entries = new ArrayList<>();
     private int statementCount;
+    private boolean hasReplay;
 
     /** The number of the first statement whose transaction has not ended. */
     private int firstOpenNumber = 1;
@@ -40,6 +41,14 @@ final class PipelineHistory {
 
     boolean hasCommit() {
         return !entries.isEmpty();
+    }
+
+    boolean hasReplay() {
+        return hasReplay;
+    }
+
+    void markReplayed() {
+        hasReplay = true;
     }
 
     /** Records the commit of the open statements up to {@code lastNumber}. */
@@ -71,6 +80,7 @@ final class PipelineHistory {
     void clear() {
         entries.clear();
         statementCount = 0;
+        hasReplay = false;
         firstOpenNumber = 1;
     }
 

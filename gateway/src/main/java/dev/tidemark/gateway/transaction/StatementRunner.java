@@ -186,6 +186,9 @@ final class StatementRunner {
                     abort,
                     abort ? this::allocateSessionTransactionId : createIdSupplier());
             commitEnded = !round.hasFailedStatement();
+            if (committing.hasReplayed()) {
+                history.markReplayed();
+            }
             answerRound(round, count, ending);
         } finally {
             committing.release();
