@@ -50,3 +50,10 @@ Each patch was run only against the test that it names. The history checker was 
 
 At a load average of 170, the unpatched `RejoinGateTest` failed once while it set up its scenario: an append was
 *indeterminate*, which is the correct answer when a leader steps down. The scenario assumes that no leader changes unplanned.
+
+## Before release 0.4.0
+
+- **`outcome-early-commit` survived.** Since the fix of K31, a gateway that joins a cluster with tables probes every timed id for 60 s, so the test's second
+  gateway never took the path without a probe. It now waits that long, asserts that it probes nothing, and resubmits from an old and from a current snapshot.
+- **`rule-9-early-vote` halted the JVM** before the class had a result. The patch now names only the test that fails without a halt.
+- The six `view-*` patches and `queue-head-returned-row` are detected by `ViewSimulationTest`.

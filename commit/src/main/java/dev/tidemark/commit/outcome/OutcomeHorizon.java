@@ -46,7 +46,10 @@ public record OutcomeHorizon(
 
     /** Returns the time from which the absence of an outcome proves that a transaction with an id like {@code id} did not commit. */
     public long getRetainedSince(TransactionId id) {
-        return id.isPermanent() ? purgeTimestamp : getTimedRetentionStart();
+        if (!id.isPermanent()) {
+            return getTimedRetentionStart();
+        }
+        return mayBeForgotten(id) ? purgeTimestamp : 0;
     }
 
     /** Returns whether permanent ids may have {@link PurgedIds markers}. A purge announces them with a {@code purgeTimestamp} of 1. */

@@ -41,14 +41,15 @@ final class ClusterOutcomeStore implements OutcomeStore {
             }
             long retainedSince = clusterSnapshot.outcomeHorizon().getRetainedSince(id);
             try {
-                if (readCommitted(id, committed, clusterSnapshot, cancellation)) {
-                    return new LookUp(committed, true, retainedSince);
+                if (readCommitted(id, committed, clusterSnapshot, cancellation) instanceof Outcome recordedFence) {
+                    return new LookUp(committed, !committed.isEmpty() || !recordedFence.isUnknown(), retainedSince);
                 }
             } catch (SqlException e) {
                 if (e.getState() != SqlState.REQUEST_TOO_OLD) {
                     throw e;
                 }
-                return new LookUp(List.of(), false, retainedSince);
+                // The id is purged, so it may have committed at any time up to this snapshot.
+                return new LookUp(List.of(), false, clusterSnapshot.timestamp() + 1);
             }
             SequencerRequest fence = new SequencerRequest.Fence(
                     TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
@@ -78,8 +79,8 @@ final class ClusterOutcomeStore implements OutcomeStore {
         return new LookUp(isKnown ? committed : List.of(), isKnown, horizon.getRetainedSince(id));
     }
 
-    /** Appends the further committed transactions of the pipeline {@code id}, and returns whether a fence follows them. */
-    private boolean readCommitted(
+    /** Appends the further committed transactions of the pipeline {@code id}, and returns the fence that follows them, or null. */
+    private @Nullable Outcome readCommitted(
             TransactionId.Request id,
             List<Outcome> committed,
             ClusterSnapshot clusterSnapshot,
@@ -93,11 +94,8 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     openReader(ids, clusterSnapshot, cancellation).awaitOutcomesWithoutResults();
             for (TransactionId next : ids) {
                 Outcome outcome = outcomes.get(next);
-                if (outcome != null && outcome.isUnknown() && committed.isEmpty()) {
-                    throw OutcomeErrors.createFenced(outcome).toException();
-                }
                 if (outcome == null || !outcome.committed()) {
-                    return outcome != null;
+                    return outcome;
                 }
                 committed.add(outcome);
             }

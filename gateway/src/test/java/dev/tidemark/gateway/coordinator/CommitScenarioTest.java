@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlState;
@@ -203,6 +204,17 @@ class CommitScenarioTest {
     }
 
     @Test
+    void planningErrorOfAnOldCatalogIsNotReported() {
+        runToCompletion(() -> {
+            SimulatedClient other = createClient("other");
+            other.connect();
+            client.executeDdl("ALTER TABLE audit ADD COLUMN extra bigint");
+
+            assertThat(other.executeWrite("UPDATE audit SET extra = 1").error()).isNull();
+        });
+    }
+
+    @Test
     void newTimedIdNeedsNoProbe() {
         runToCompletion(() -> {
             platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
@@ -220,21 +232,42 @@ class CommitScenarioTest {
         });
     }
 
-    /** The second gateway knows nothing of the first commit, and resubmits when the id's time has come. */
+    /**
+     * The second gateway knows nothing of the first commit, and resubmits when the id's time has come. It has run for more than
+     * {@link OutcomeHorizon#MAX_ID_LEAD_MICROS}, before which a gateway probes every id.
+     */
     @ParameterizedTest
     @ValueSource(longs = {40, 60, 2_000})
     void timedIdFromAClockThatIsAheadCommitsOnce(long leadMillis) {
+        SimulatedClient other = createClient("other");
+        runToCompletion(other::connect);
+        for (int index = 0; index < 2; index++) {
+            runToCompletion(() -> platform.sleep(
+                    TimeUnit.MICROSECONDS.toNanos(OutcomeHorizon.MAX_ID_LEAD_MICROS / 2), new Cancellation()));
+        }
         runToCompletion(() -> {
             platform.sleep(TimeUnit.SECONDS.toNanos(1), new Cancellation());
-            SimulatedClient other = createClient("other");
+            client.connect();
             other.connect();
+            int readCount = cluster.getOutcomeReadCount();
+            other.executeWrite(
+                    "INSERT INTO audit VALUES (0, 0)",
+                    new TransactionId.Request("timed:" + cluster.getWallMicros() / 1_000 + ":b"));
+            assertThat(cluster.getOutcomeReadCount())
+                    .as("probes of the second gateway")
+                    .isEqualTo(readCount);
             TransactionId id =
                     new TransactionId.Request("timed:" + (cluster.getWallMicros() / 1_000 + leadMillis) + ":a");
             CommitReport first = client.executeWrite("INSERT INTO audit VALUES (1, 2)", id);
             platform.sleep(TimeUnit.MILLISECONDS.toNanos(leadMillis), new Cancellation());
 
-            assertThat(other.executeWrite("INSERT INTO audit VALUES (1, 2)", id).timestamps())
-                    .isEqualTo(first.timestamps());
+            // The first resubmission reads before the first commit, and the second one after it.
+            for (int index = 0; index < 2; index++) {
+                assertThat(other.executeWrite("INSERT INTO audit VALUES (1, 2)", id)
+                                .timestamps())
+                        .isEqualTo(first.timestamps());
+                other.connect();
+            }
         });
     }
 

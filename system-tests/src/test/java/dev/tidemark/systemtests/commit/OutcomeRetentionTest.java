@@ -60,7 +60,10 @@ class OutcomeRetentionTest {
         submit(client, "pipeline", INCREMENT + ";" + INCREMENT);
         submit(client, "many", (INCREMENT + ";").repeat(2_500));
         submit(client, "shipment/65", INCREMENT);
+        long lastPurgedTimestamp = client.getCommitTimestamp();
         String time = client.queryRow("SELECT now()");
+        String purgeTimestamp =
+                client.queryRow("SELECT (extract(epoch FROM timestamptz '" + time + "') * 1000000)::bigint");
         submit(client, "recent", INCREMENT);
         String purge = "SELECT retained_since FROM tidemark.purge_outcomes('" + time + "')";
         client.runQuery("CREATE USER billing READ WRITE");
@@ -72,11 +75,16 @@ class OutcomeRetentionTest {
         assertThat(lookUp(client, "permanent")).isEqualTo("committed");
 
         for (int purgeCount = 0; purgeCount < 2; purgeCount++) {
-            client.queryRow(purge);
+            assertThat(client.queryRow(purge)).isEqualTo(purgeTimestamp);
 
-            assertThat(lookUp(client, "recent")).isEqualTo("committed");
+            assertThat(client.queryRow("SELECT status, retained_since FROM tidemark.outcome('recent')"))
+                    .isEqualTo("committed,0");
             for (String purged : List.of("permanent", "permanent-fenced", "pipeline", "pipeline/2", "many/2500")) {
                 assertThat(lookUp(client, purged)).as(purged).isEqualTo("unknown");
+                assertThat(Long.parseLong(
+                                client.queryRow("SELECT retained_since FROM tidemark.outcome('" + purged + "')")))
+                        .as("retained_since of %s", purged)
+                        .isGreaterThan(lastPurgedTimestamp);
                 for (String sql :
                         List.of(INCREMENT, "INSERT INTO counters VALUES (1); SELECT 1", "DROP TABLE counters")) {
                     assertThat(submit(client, purged, sql)).as(purged).endsWith("E(TM003) Z(I)");

@@ -8,6 +8,8 @@ import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
+import dev.tidemark.workload.freight.FreightReport;
+import dev.tidemark.workload.freight.RunFreightCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Restarts nodes under {@code freight}, which exits with 0 only if every table equals its acknowledged writes. */
 class RollingRestartTest extends ThreeNodeFixture {
@@ -39,7 +42,7 @@ class RollingRestartTest extends ThreeNodeFixture {
         int leaderId = cluster.getLeaderId();
         for (int offset = 0; offset < NODE_COUNT; offset++) {
             int nodeId = 1 + (leaderId - 1 + offset) % NODE_COUNT;
-            Future<JsonNode> counters = startFreight(formatUrl(other -> other != nodeId), DURATION_SECONDS);
+            Future<JsonNode> counters = startFreight(formatUrl(other -> other != nodeId));
             LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(nodeId)));
             assertThat(counters).as("the load outlasts the shutdown").isNotDone();
             cluster.startStoppedNodes();
@@ -52,25 +55,25 @@ class RollingRestartTest extends ThreeNodeFixture {
 
     @Test
     void losesNoWriteOfTheSessionsThatItCloses() throws Exception {
-        long reconnectCount = restartUnderLoad(DURATION_SECONDS);
-        if (reconnectCount == 0) {
-            // On a busy machine the load can end before the command has stopped its first node.
-            reconnectCount = restartUnderLoad(4 * DURATION_SECONDS);
-        }
+        RunFreightCommand command = CommandLine.populateCommand(
+                new RunFreightCommand(),
+                "--url=" + formatUrl(_ -> true),
+                "--scale=" + 10 * SCALE,
+                "--warmup=1",
+                "--duration=" + DURATION_SECONDS,
+                "--sweeps=0");
+        FutureTask<CommandResult> restart = new FutureTask<>(() -> cluster.runClusterCommand("restart"));
 
-        assertThat(reconnectCount).isPositive();
-    }
+        FreightReport report = command.runWorkload(restart);
 
-    /** Restarts every node, checks that the load verified and abandoned nothing, and returns its number of reconnects. */
-    private long restartUnderLoad(int durationSeconds) throws Exception {
-        Future<JsonNode> counters = startFreight(formatUrl(_ -> true), durationSeconds);
-        cluster.runClusterCommand("restart").getSuccessfulOutput();
-        assertThat(counters.get().get("abandoned").asLong()).isZero();
-        return counters.get().get("reconnects").asLong();
+        restart.get().getSuccessfulOutput();
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.counters().reconnects()).isPositive();
+        assertThat(report.counters().abandoned()).isZero();
     }
 
     /** Returns once the load has run for a second. The result holds the error counts of a run that verified. */
-    private Future<JsonNode> startFreight(String url, int durationSeconds) throws Exception {
+    private Future<JsonNode> startFreight(String url) throws Exception {
         Path latencyFile = Files.createTempFile(directory, "latency", ".csv");
         FutureTask<JsonNode> run = new FutureTask<>(() -> new ObjectMapper()
                 .readTree(CommandResult.runTidemark(
@@ -81,7 +84,7 @@ class RollingRestartTest extends ThreeNodeFixture {
                                 "--url=" + url,
                                 "--scale=" + 10 * SCALE,
                                 "--warmup=0",
-                                "--duration=" + durationSeconds,
+                                "--duration=" + DURATION_SECONDS,
                                 "--sweeps=0",
                                 "--latency-csv=" + latencyFile)
                         .getSuccessfulOutput())

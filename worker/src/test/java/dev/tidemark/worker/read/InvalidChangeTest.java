@@ -18,6 +18,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import java.io.IOException;
@@ -50,6 +51,7 @@ class InvalidChangeTest {
         log.addChanges(ITEMS_ID, List.of(new RowChange(KeyCodec.encode(1L), WRONG_ITEM, null)));
 
         assertIndexLacksFirstItem(applyEntry());
+        assertThat(DamageReportCheck.takeReports()).hasSize(1);
     }
 
     @Test
@@ -63,9 +65,11 @@ class InvalidChangeTest {
 
         replica.getReplica().writeCheckpoint();
         replica.restart();
+        DamageReportCheck.assertNoReports();
         assertIndexLacksFirstItem(
                 applyEntry(new ControlRecord.DataUpgraded(ControlRecord.DataUpgraded.DERIVED_KEYSPACES_REBUILT)));
         assertThat(readRows(replica, selectAmount(1), damaged)).isEmpty();
+        waitUntil(() -> !DamageReportCheck.takeReports().isEmpty());
     }
 
     /** Whether a small stage is sorted depends on the moments of each replica's checkpoints. */
@@ -93,6 +97,7 @@ class InvalidChangeTest {
                         .isNotEmpty()
                         .isEqualTo(readRows(replica, KeyCondition.ALL, timestamp));
             }
+            assertThat(DamageReportCheck.takeReports()).isNotEmpty();
         }
     }
 

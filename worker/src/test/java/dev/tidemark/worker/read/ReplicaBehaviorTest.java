@@ -21,6 +21,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.SortKey;
+import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.store.Horizon;
@@ -288,6 +289,10 @@ class ReplicaBehaviorTest {
     void staleRetractionIsNoticed() {
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
         applyEntry();
+        assertThat(DamageReportCheck.takeReports()).isEmpty();
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
+        applyEntry();
+        assertThat(DamageReportCheck.takeReports()).singleElement().asString().contains("a row that is not stored");
         StoredTable table = replica.getReplica().resolveTable(ITEMS_ID);
 
         assertThat(table.applyChanges(TestSchema.createDeletions(1, 2), log.getNextTimestamp()))

@@ -13,6 +13,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.partition.BackgroundPools;
@@ -128,5 +129,7 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
         replica.close();
         pools.close();
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        // jqwik runs no Jupiter extensions.
+        DamageReportCheck.assertNoReports();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.freight;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
@@ -56,6 +57,11 @@ public final class RunFreightCommand implements Callable<Integer> {
 
     /** Runs the workload once. */
     public FreightReport runWorkload() throws SQLException, IOException {
+        return runWorkload(() -> {});
+    }
+
+    /** Runs the workload once, and {@code action} in its steady phase, which lasts at least until that returns. */
+    public FreightReport runWorkload(Runnable action) throws SQLException, IOException {
         options.validateRanges();
         Database database = url.connectToDatabase();
         Duration socketTimeout = database.getDialect() == Dialect.TIDEMARK
@@ -98,7 +104,7 @@ public final class RunFreightCommand implements Callable<Integer> {
                                 () -> Ingest.createExpiry(state),
                                 seeds.split());
                     }
-                    generatorCores = runSteadyPhase();
+                    generatorCores = runSteadyPhase(action);
                     for (int index = 0; runsSweeps && index < options.sweepCount; index++) {
                         sweeps.add(sweep.runSweep(holdWriters, options, recorder, seeds));
                     }
@@ -186,12 +192,16 @@ public final class RunFreightCommand implements Callable<Integer> {
     }
 
     /** Waits through the warm-up and the steady phase, and returns the cores that this process used in the latter. */
-    private double runSteadyPhase() {
+    private double runSteadyPhase(Runnable action) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(options.warmupSeconds));
         recorder.startPhase(Phase.STEADY, System.nanoTime());
         Duration cpuTimeBefore = getProcessCpuTime();
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(options.durationSeconds));
-        return getProcessCpuTime().minus(cpuTimeBefore).toMillis() / 1e3 / options.durationSeconds;
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        action.run();
+        Uninterruptibles.sleepUninterruptibly(
+                Duration.ofSeconds(options.durationSeconds).minus(stopwatch.elapsed()));
+        return (double) getProcessCpuTime().minus(cpuTimeBefore).toNanos()
+                / stopwatch.elapsed().toNanos();
     }
 
     private static Duration getProcessCpuTime() {
