@@ -71,6 +71,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     /** Each committed transaction as its request id, if any, and its keys. */
     final List<String> commits = new CopyOnWriteArrayList<>();
 
+    final List<TransactionId> resolvedIds = new CopyOnWriteArrayList<>();
     final AtomicInteger roundCount = new AtomicInteger();
     final AtomicInteger bufferCount = new AtomicInteger();
     final QueryResources resources = QueryResources.createStandalone();
@@ -153,6 +154,11 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     @Override
     public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
         return new LookUp(List.of(), true, 1);
+    }
+
+    @Override
+    public void resolveAttempts(List<TransactionId> ids, Cancellation cancellation) {
+        resolvedIds.addAll(ids);
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +50,30 @@ class SystemFunctionTest extends GatewayFixture {
     void acceptsDirectCalls(String template) {
         for (String call : CALLS) {
             assertThat(client.runQuery(template.formatted(call))).as(call).endsWith("C(SELECT 1) Z(I)");
+        }
+    }
+
+    @Test
+    void lookUpOfOwnSessionStopsItsCommitsWithUnknownOutcome() {
+        String sessionId = client.getParameter("tidemark.session_id");
+        String update = "DELETE FROM t WHERE id = 1";
+        client.runPipeline(update);
+        coordinator.commitFailure = SqlState.STATEMENT_COMPLETION_UNKNOWN;
+        assertThat(client.runQuery(update + ";" + update)).isEqualTo("E(40003) Z(I)");
+        coordinator.commitFailure = SqlState.SERIALIZATION_FAILURE;
+        client.runPipeline(update);
+        client.runQuery("BEGIN; INSERT INTO t VALUES (1)");
+        coordinator.commitFailure = SqlState.STATEMENT_COMPLETION_UNKNOWN;
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(40003) Z(I)");
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(client.runQuery("SELECT * FROM tidemark.session_outcomes('" + sessionId + "');" + update))
+                    .endsWith("C(DELETE 1) Z(I)");
+            assertThat(coordinator.resolvedIds)
+                    .containsExactly(
+                            new TransactionId.Session(sessionId, 3),
+                            new TransactionId.Session(sessionId, 4),
+                            new TransactionId.Session(sessionId, 6));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeErrors;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link OutcomeStore} of a gateway node. */
 final class ClusterOutcomeStore implements OutcomeStore {
+    private static final int MAX_BARRIER_ID_COUNT = 1_000;
+
     private final Services services;
 
     ClusterOutcomeStore(Services services) {
@@ -124,6 +127,13 @@ final class ClusterOutcomeStore implements OutcomeStore {
         // Replicas discard older rows in any order, so those could have gaps.
         outcomes.removeIf(outcome -> outcome.timestamp() < retainedSince);
         return new LookUp(outcomes, !outcomes.isEmpty() || startTimestamp >= retainedSince, retainedSince);
+    }
+
+    @Override
+    public void resolveAttempts(List<TransactionId> ids, Cancellation cancellation) {
+        for (List<TransactionId> batch : Lists.partition(ids, MAX_BARRIER_ID_COUNT)) {
+            services.sequencer().sendRequest(new SequencerRequest.Barrier(batch), cancellation);
+        }
     }
 
     @Override

@@ -28,6 +28,9 @@ public interface OutcomeStore {
      */
     LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation);
 
+    /** Ensures that no commit request that was sent for {@code ids} commits after the call. */
+    void resolveAttempts(List<TransactionId> ids, Cancellation cancellation);
+
     /**
      * Returns the outcome of {@code id} if it committed before the call, or null if it can still commit. It writes no fence.
      *

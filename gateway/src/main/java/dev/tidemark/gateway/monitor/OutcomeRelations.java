@@ -48,10 +48,16 @@ final class OutcomeRelations {
                 .concat(transactions));
     }
 
-    /** Another session's list is made final, because its gateway may still be running input that it has received. */
+    /**
+     * Another session is fenced, because its gateway may still be running input that it has received. The caller's own session
+     * goes on, so only its unanswered commit requests are stopped.
+     */
     private List<Row> readSessionOutcomes(SystemRelations.Request request) {
         String sessionId = getId(request);
         boolean fence = !sessionId.equals(request.activity().getSessionId());
+        if (!fence) {
+            request.activity().resolveTransactions(ids -> outcomes.resolveAttempts(ids, request.getCancellation()));
+        }
         OutcomeStore.LookUp lookUp = outcomes.lookUpSession(sessionId, fence, request.getCancellation());
         if (!lookUp.isKnown()) {
             return List.of(Row.of((Object) null).concat(formatOutcome(null, lookUp)));

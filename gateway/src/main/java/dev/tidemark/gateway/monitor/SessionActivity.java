@@ -1,6 +1,12 @@
 package dev.tidemark.gateway.monitor;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -11,8 +17,10 @@ import dev.tidemark.gateway.wire.FrontendConnection;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +51,9 @@ public final class SessionActivity {
     private final Cancellation cancellation = new Cancellation();
     private volatile @Nullable SqlError terminationReason;
     private @Nullable Timeout timeout;
+
+    /** The sequences of the session's transactions that ended with 40003 and may still commit. For the session's thread only. */
+    private final RangeSet<Long> unresolvedSequences = TreeRangeSet.create();
 
     /** The states of a session. */
     public enum Phase {
@@ -81,6 +92,19 @@ public final class SessionActivity {
     public static long getNowMicros() {
         Instant now = Instant.now();
         return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+    }
+
+    /** Records that the transactions after {@code startSequence}, up to {@code endSequence}, may still commit. */
+    public void addUnresolvedTransactions(long startSequence, long endSequence) {
+        unresolvedSequences.add(Range.openClosed(startSequence, endSequence));
+    }
+
+    /** Passes {@code resolver} the transactions that may still commit, and forgets them if it returns. */
+    void resolveTransactions(Consumer<List<TransactionId>> resolver) {
+        resolver.accept(ImmutableRangeSet.copyOf(unresolvedSequences).asSet(DiscreteDomain.longs()).stream()
+                .<TransactionId>map(sequence -> new TransactionId.Session(sessionId, sequence))
+                .toList());
+        unresolvedSequences.clear();
     }
 
     public String getSessionId() {

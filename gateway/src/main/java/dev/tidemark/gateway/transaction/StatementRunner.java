@@ -35,6 +35,10 @@ final class StatementRunner {
     private @Nullable OpenTransaction unansweredTransaction;
 
     private long sessionTransactionCount;
+
+    /** The {@link #sessionTransactionCount} before the current pipeline, or after its last round. */
+    private long endedTransactionCount;
+
     private boolean commitEnded;
 
     /** How a commit round ends. */
@@ -185,6 +189,7 @@ final class StatementRunner {
                     split,
                     abort,
                     abort ? this::allocateSessionTransactionId : createIdSupplier());
+            endSessionTransactions(round.getError());
             commitEnded = !round.hasFailedStatement();
             if (committing.hasReplayed()) {
                 history.markReplayed();
@@ -299,6 +304,14 @@ final class StatementRunner {
 
     TransactionId allocateSessionTransactionId() {
         return new TransactionId.Session(resources.activity().getSessionId(), ++sessionTransactionCount);
+    }
+
+    /** Records that the transactions whose ids were allocated since the previous call have ended, with {@code error} if any. */
+    void endSessionTransactions(@Nullable SqlError error) {
+        if (error != null && error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            resources.activity().addUnresolvedTransactions(endedTransactionCount, sessionTransactionCount);
+        }
+        endedTransactionCount = sessionTransactionCount;
     }
 
     /** Returns an id for a step that only prepares or undoes a statement, and that no look-up of the session must list. */

@@ -270,6 +270,7 @@ public final class TransactionMachine {
     /** Forgets the pipeline, once it has been answered. */
     public void endPipeline() {
         history.clear();
+        runner.endSessionTransactions(null);
         if (!isInTransactionBlock()) {
             unorderedWrites.discardWrites();
         }
@@ -422,6 +423,7 @@ public final class TransactionMachine {
      * @return the error to send, which is that of a queued statement if one fails
      */
     public SqlError handleError(SqlError error) {
+        runner.endSessionTransactions(error);
         SqlError firstError = error;
         try {
             answerQueueBeforeRollback();
