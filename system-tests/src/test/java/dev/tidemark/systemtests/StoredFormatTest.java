@@ -40,6 +40,7 @@ class StoredFormatTest {
             Map.entry("cluster-state", "commit.cluster.ClusterState"),
             Map.entry("control-record", "commit.format.ControlRecord"),
             Map.entry("error-row", "core.SqlError"),
+            Map.entry("lock-history", "commit.sequencer.LockHistory$Snapshot"),
             Map.entry("log-membership", "log.store.Membership"),
             Map.entry("log-replica-state", "log.store.ReplicaStateFile$Slot"),
             Map.entry("log-snapshot", "log.store.LogSnapshot"),

@@ -14,6 +14,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -86,7 +87,10 @@ public record ClusterState(
     }
 
     public static ClusterState decode(Bytes encoded) {
-        ByteReader reader = new ByteReader(encoded.getArray());
+        return read(new ByteReader(encoded.getArray()));
+    }
+
+    public static ClusterState read(ByteReader reader) {
         int version = reader.readByte();
         Verify.verify(
                 version == FORMAT_VERSION,
@@ -98,9 +102,13 @@ public record ClusterState(
 
     public Bytes encode() {
         ByteWriter writer = new ByteWriter(4096);
+        write(writer);
+        return Bytes.wrap(writer.toByteArray());
+    }
+
+    public void write(ByteWriter writer) {
         writer.writeByte(FORMAT_VERSION);
         CODEC.write(writer, this);
-        return Bytes.wrap(writer.toByteArray());
     }
 
     public OutcomeHorizon getOutcomeHorizon() {
@@ -116,8 +124,13 @@ public record ClusterState(
 
     /** Returns the state after the entry that ends at {@code timestamp} and has the control bytes {@code control}. */
     public ClusterState applyEntry(long timestamp, Bytes control) {
+        return applyRecords(timestamp, LogFormat.decodeControl(control));
+    }
+
+    /** As {@link #applyEntry}, with the decoded control bytes. */
+    public ClusterState applyRecords(long timestamp, List<ControlRecord> records) {
         Builder next = new Builder();
-        LogFormat.decodeControl(control).forEach(next::apply);
+        records.forEach(next::apply);
         return next.build(timestamp);
     }
 
@@ -174,6 +187,7 @@ public record ClusterState(
                 case ControlRecord.SequenceAdvanced sequence ->
                     sequences = copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount());
                 case ControlRecord.SessionFenced(String sessionId) -> fenceSession(sessionId);
+                case ControlRecord.RowsLocked _ -> {}
             }
         }
 

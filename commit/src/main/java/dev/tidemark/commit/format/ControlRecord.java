@@ -2,6 +2,7 @@ package dev.tidemark.commit.format;
 
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A record that every log replica and every worker applies. */
@@ -56,6 +57,10 @@ public sealed interface ControlRecord {
         /** The key table of each unique constraint holds exactly the keys of its table. */
         public static final int UNIQUE_KEYS_VERIFIED = 2;
     }
+
+    /** Notes the {@code RowLocks} of the transaction that commits at {@code timestamp}, for the sequencers of later leaders. */
+    @Tag(4)
+    record RowsLocked(long timestamp, List<Long> rowIds, List<Integer> tableIds) implements ControlRecord {}
 
     /** Starts a stage of the gateway process {@code gatewayInstance}. */
     @Tag(0x43240E23)

@@ -39,8 +39,8 @@ final class BatchBuilder {
         return lastTimestamp;
     }
 
-    long getSectionBytes() {
-        return sectionBytes;
+    long getSizeBytes() {
+        return sectionBytes + control.getLength();
     }
 
     boolean isEmpty() {

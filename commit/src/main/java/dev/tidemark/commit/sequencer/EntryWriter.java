@@ -188,7 +188,7 @@ final class EntryWriter {
     /** Sends {@code response} when everything appended so far has committed. */
     void sendAfterCommit(CompletableFuture<SequencerResponse> recipient, SequencerResponse response) {
         builder.addReply(recipient, response);
-        if (mustEndEntry || builder.getSectionBytes() >= TARGET_ENTRY_BYTES) {
+        if (mustEndEntry || builder.getSizeBytes() >= TARGET_ENTRY_BYTES) {
             finishedBatches.add(builder.build());
             mustEndEntry = false;
         }

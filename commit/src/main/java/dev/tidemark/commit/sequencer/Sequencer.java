@@ -74,20 +74,31 @@ public final class Sequencer {
 
     private record Pending<T>(T request, CompletableFuture<SequencerResponse> recipient) {}
 
+    /** Starts without knowledge of earlier locks. */
+    public Sequencer(
+            ClusterState state, long usedTimestamp, long maxTailBytes, SequencerClock clock, SequencerMetrics metrics) {
+        this(state, new LockHistory(state.lastTimestamp()), usedTimestamp, maxTailBytes, clock, metrics);
+    }
+
     /**
      * Starts after the last applied entry, with an empty tail.
      *
      * @param usedTimestamp the last timestamp of a discarded sequencer of the same term, whose entries may still arrive
      */
-    public Sequencer(
-            ClusterState state, long usedTimestamp, long maxTailBytes, SequencerClock clock, SequencerMetrics metrics) {
+    Sequencer(
+            ClusterState state,
+            LockHistory locks,
+            long usedTimestamp,
+            long maxTailBytes,
+            SequencerClock clock,
+            SequencerMetrics metrics) {
         this.clock = clock;
         this.metrics = metrics;
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
         stageCommits = new StageCommitQueue(clock);
-        locks = new LockHistory(state.lastTimestamp());
+        this.locks = locks;
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
         if (state.dataVersion() == 0) {
@@ -341,7 +352,12 @@ public final class Sequencer {
         }
         metrics.transactions().increment(timestamps.size());
         if (request.locks() != null && !timestamps.isEmpty()) {
-            locks.recordCommit(request.locks(), timestamps.getFirst());
+            ControlRecord.RowsLocked locked = new ControlRecord.RowsLocked(
+                    timestamps.getFirst(),
+                    request.locks().rowIds(),
+                    request.locks().tableIds());
+            locks.recordCommit(locked);
+            entryWriter.appendControl(locked);
         }
         SequencerResponse.Folded folded = null;
         if (result.foldedUpdateCount() > 0) {

@@ -60,7 +60,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             .daemon()
             .unstarted(this::run);
     private final EntryAppender appender = new EntryAppender();
-    private volatile ClusterState state = ClusterState.INITIAL;
+    private volatile AppliedState applied = new AppliedState(ClusterState.INITIAL);
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable ReplicatedLog log;
     private volatile @Nullable Epoch epoch;
@@ -96,7 +96,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     /** Returns the state after the last entry that this replica has applied. */
     public ClusterState getState() {
-        return state;
+        return applied.getState();
     }
 
     public boolean isLeading() {
@@ -116,26 +116,26 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     @Override
     public void apply(long lastTimestamp, Bytes control) {
-        state = state.applyEntry(lastTimestamp, control);
+        applied.applyEntry(lastTimestamp, control);
     }
 
     @Override
     public Bytes saveSnapshot() {
-        return state.encode();
+        return applied.encode();
     }
 
     @Override
     public void restoreSnapshot(Bytes snapshot) {
-        state = ClusterState.decode(snapshot);
+        applied = AppliedState.decode(snapshot);
     }
 
     @Override
     public void startLeading(long term, long lastTimestamp) {
         Verify.verify(
-                lastTimestamp == state.lastTimestamp(),
+                lastTimestamp == getState().lastTimestamp(),
                 "leading from timestamp %s with state at %s",
                 lastTimestamp,
-                state.lastTimestamp());
+                getState().lastTimestamp());
         leadingTerm = term;
         LockSupport.unpark(thread);
     }
@@ -163,7 +163,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         }
         Epoch leading = epoch;
         if (leading != null && request instanceof CommitRequest commit) {
-            warmUp.offerSample(commit, state.topology(), leading.sequencer());
+            warmUp.offerSample(commit, getState().topology(), leading.sequencer());
         }
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
         int count = unansweredCount.incrementAndGet();
@@ -180,7 +180,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     private SequencerProtocol.StateResponse readState(SequencerProtocol.StateRequest request) {
-        ClusterState current = state;
+        ClusterState current = getState();
         return new SequencerProtocol.StateResponse(
                 current.lastTimestamp(),
                 current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
@@ -195,7 +195,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 long term = leadingTerm;
                 if (term == NOT_LEADING) {
                     refuseSubmissions();
-                    warmUp.orderPendingSample(state);
+                    warmUp.orderPendingSample(getState());
                 } else {
                     usedTimestamp = runEpoch(term, usedTimestamp);
                 }
@@ -210,12 +210,12 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     /** Runs one sequencer and returns the last timestamp that it took. */
     private long runEpoch(long term, long usedTimestamp) {
-        Sequencer sequencer = new Sequencer(state, usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
+        Sequencer sequencer = applied.createSequencer(usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
         Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean());
         epoch = current;
         long topologyVersion = -1;
         while (leadingTerm == term && !current.failed().get()) {
-            Topology topology = state.topology();
+            Topology topology = getState().topology();
             if (topology.version() != topologyVersion) {
                 topologyVersion = topology.version();
                 current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);

@@ -12,6 +12,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.sequencer.AppliedState;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
@@ -54,7 +55,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private final SimulatedStore store = new SimulatedStore(PARTITION_COUNT);
     private final SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
     private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
-    private ClusterState state;
+    private AppliedState applied;
     private Sequencer sequencer;
     private double faultProbability;
     private long workerDelayNanos;
@@ -76,9 +77,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         List.of(1, 2)
                 .forEach(id -> nodes.put(
                         id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
-        state = ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
-                new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2)))));
-        sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
+        applied = new AppliedState(ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
+                new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2))))));
+        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
         tick();
     }
 
@@ -122,7 +123,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     ClusterState getState() {
-        return state;
+        return applied.getState();
     }
 
     SequencerMetrics getMetrics() {
@@ -150,7 +151,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             case SequencerRequest submission -> submit(submission);
             case SequencerProtocol.StateRequest _ ->
                 CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(
-                        state.lastTimestamp(), state.catalog(), state.topology(), state.getOutcomeHorizon()));
+                        getState().lastTimestamp(),
+                        getState().catalog(),
+                        getState().topology(),
+                        getState().getOutcomeHorizon()));
             default -> throw new AssertionError(message);
         });
     }
@@ -162,7 +166,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             return CompletableFuture.failedFuture(new SqlException(SqlState.DATA_CORRUPTED, "wrong checksum"));
         }
         if (request instanceof WorkerProtocol.ReadRequest read
-                && !state.catalog().tables().containsKey(read.spec().tableId())) {
+                && !getState().catalog().tables().containsKey(read.spec().tableId())) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped"));
         }
         if (workerDelayNanos > 0) {
@@ -292,13 +296,13 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         sequencer
                 .abandonRequests()
                 .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
-        state = ClusterState.decode(state.encode());
-        sequencer = new Sequencer(state, 0, maxTailBytes, this, metrics);
+        applied = AppliedState.decode(applied.encode());
+        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
     }
 
     private void commit(LogEntry entry) {
         store.apply(entry);
-        state = state.applyEntry(entry.lastTimestamp(), entry.control());
+        applied.applyEntry(entry.lastTimestamp(), entry.control());
         logDigest = 31 * logDigest + entry.sections().hashCode();
     }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.issues;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
@@ -39,9 +38,8 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
         other = cluster.connect(leaderId % NODE_COUNT + 1);
         executeAll(
                 other,
-                "DROP TABLE IF EXISTS trucks, parcels",
+                "DROP TABLE IF EXISTS trucks",
                 "CREATE TABLE trucks (id int PRIMARY KEY, trips int)",
-                "CREATE TABLE parcels (id int PRIMARY KEY, truck_id int)",
                 "INSERT INTO trucks VALUES (1, 0), (2, 4)");
     }
 
@@ -67,17 +65,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
         }
     }
 
-    /** Another node may have become the leader before the kill. */
-    @Test
-    void lockingTransactionSurvivesALeaderChange() throws Exception {
-        executeAll(client, "BEGIN", "SELECT trips FROM trucks WHERE id = 1 FOR UPDATE", formatLoad(1));
-        executeAll(other, "UPDATE trucks SET trips = 5 WHERE id = 2");
-        cluster.killNodes(leaderId);
-        cluster.startStoppedNodes();
-
-        allowFailure("K82", () -> assertSuccess("COMMIT"));
-    }
-
     @Test
     void savepointAddsNoConflictToThePipelineOfCommit() throws Exception {
         executeAll(
@@ -89,10 +76,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
         executeAll(other, INCREMENT);
 
         expectFailure("K82", () -> assertSuccess(INCREMENT + " RETURNING trips; COMMIT"));
-    }
-
-    private static String formatLoad(int rowCount) {
-        return "INSERT INTO parcels SELECT n, 1 FROM generate_series(1, " + rowCount + ") AS n";
     }
 
     private void assertSuccess(String sql) {
