@@ -6,11 +6,12 @@
 
 **Cause.** The controller ignored the hold of a gateway after 10 s of silence, and a new leader waited only that long for its first report.
 
-**Fix.** The hold lasts until the node counts as down, after `worker-down-seconds`.
+**Fix.** The hold lasts until the node counts as down, after `worker-down-seconds`. A longer pause then still gave 72000, so the controller now probes the port of such a
+gateway every 10 s (`PausedGateways`). The host of a paused process accepts the connection, and the hold stays for its 30 minutes.
 
-**Rejected.** Keeping the hold for the full 30 minutes. The controller cannot tell a pause from a crash, so every lost gateway would make all workers retain 30 minutes of row versions.
-A pause beyond `worker-down-seconds` therefore still ends such a transaction.
+**Rejected.** Keeping the hold of an unreachable gateway too. A frozen or cut-off host looks like a lost one, so every lost host would make all workers retain 30 minutes of row versions.
+Such an outage beyond `worker-down-seconds` still ends a transaction, as `docs/limits.md` says.
 
-**Cost.** After the loss of a gateway, history is discarded up to 50 s later.
+**Cost.** After the loss of a gateway, history is discarded up to 50 s later. A paused gateway retains up to 30 minutes of history, even without an open transaction.
 
-**Test.** `ClusterControllerTest.keepsHistoryForASilentGatewayUntilItIsDown`.
+**Test.** `ClusterControllerTest.keepsHistoryForASilentGatewayUntilItIsDown` and `keepsHistoryForAPausedGatewayUntilItIsKilledOrTheLimit`.

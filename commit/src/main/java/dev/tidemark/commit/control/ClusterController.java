@@ -48,6 +48,7 @@ public final class ClusterController {
     private final ControlledLog log;
     private final SequencerClock clock;
     private final Retention retention;
+    private final PausedGateways pausedGateways;
     private final AssignmentVersions assignments = new AssignmentVersions();
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
@@ -74,6 +75,7 @@ public final class ClusterController {
         this.log = log;
         this.clock = clock;
         this.retention = new Retention(options);
+        this.pausedGateways = new PausedGateways(log);
     }
 
     /** Serves {@link ControlProtocol} and ticks, all on the single thread of {@code executor}. */
@@ -103,6 +105,7 @@ public final class ClusterController {
                 .map(status -> status.adjustForLag(lastTimestamp))
                 .toList();
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat.withPartitions(statuses), readMillis()));
+        pausedGateways.recordHeartbeat(heartbeat.node().id());
         if (heartbeat.gateway() != null) {
             gatewayMillisByInstance.put(heartbeat.gateway().instanceId(), readMillis());
         }
@@ -198,6 +201,7 @@ public final class ClusterController {
             maxTruncationTimestamp =
                     Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
             receipts.clear();
+            pausedGateways.clearProbes();
             gatewayMillisByInstance.clear();
         }
         lastTickMillis = nowMillis;
@@ -271,18 +275,16 @@ public final class ClusterController {
     private void advanceRetention(long servedMillis, NodeHealth health, long nowMillis) {
         holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
         long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
-        long holdTimeoutMillis =
-                Math.max(GATEWAY_TIMEOUT_MILLIS, options.workerDownTimeout().toMillis());
         for (NodeReport report : health.reports().values()) {
             GatewayStatus gateway = report.heartbeat().gateway();
-            if (gateway != null && report.ageMillis() < holdTimeoutMillis) {
+            if (gateway != null && keepsHold(report.heartbeat().node(), report.ageMillis(), nowMillis)) {
                 oldestReadTimestamp = Math.min(oldestReadTimestamp, gateway.oldestReadTimestamp());
             }
         }
         // A gateway that has not reported to this leader may hold any timestamp.
-        if (health.leadingMillis() < holdTimeoutMillis
-                && log.getState().topology().listNodes(Role.GATEWAY).stream()
-                        .anyMatch(node -> !health.reports().containsKey(node.id()))) {
+        if (log.getState().topology().listNodes(Role.GATEWAY).stream()
+                .anyMatch(node -> !health.reports().containsKey(node.id())
+                        && keepsHold(node, health.leadingMillis(), nowMillis))) {
             oldestReadTimestamp = 0;
         }
         // A new leader does not know the holds until their owners have had time to renew them.
@@ -291,6 +293,15 @@ public final class ClusterController {
                 health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
                         ? new RetentionAdvanced(0, 0, next.expiryTimestamp(), servedMillis)
                         : next);
+    }
+
+    private boolean keepsHold(Node gateway, long silentMillis, long nowMillis) {
+        return silentMillis
+                        < Math.max(
+                                GATEWAY_TIMEOUT_MILLIS,
+                                options.workerDownTimeout().toMillis())
+                || (silentMillis < retention.getMaxHistoryAge().toMillis()
+                        && pausedGateways.mayBePaused(gateway, nowMillis));
     }
 
     private NodeHealth assessHealth(Topology topology) {

@@ -23,4 +23,7 @@ public interface ControlledLog {
     List<NodeAddress> getReplicas();
 
     CompletableFuture<?> changeReplicas(List<NodeAddress> replicas);
+
+    /** Completes with whether {@code address} accepts a TCP connection, and never fails. */
+    CompletableFuture<Boolean> probePort(NodeAddress address);
 }

@@ -54,7 +54,7 @@ final class Retention {
         return new RetentionAdvanced(since, 0, expiryTimestamp, servedMillis);
     }
 
-    private Duration getMaxHistoryAge() {
+    Duration getMaxHistoryAge() {
         return options.historyRetention().plus(MAX_READ_HOLD);
     }
 

@@ -22,6 +22,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,6 +141,28 @@ class ClusterControllerTest {
         assertThat(cluster.getState().since()).isLessThanOrEqualTo(readTimestamp);
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.getState().since()).isGreaterThan(readTimestamp);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void keepsHistoryForAPausedGatewayUntilItIsKilledOrTheLimit(boolean changesLeader, boolean isKilled) {
+        SimulatedController cluster = startCluster(3, 3);
+        long readTimestamp = cluster.getState().lastTimestamp();
+        cluster.nodes.get(2).oldestReadTimestamp = readTimestamp;
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes.get(2).running = false;
+        cluster.nodes.get(2).paused = true;
+        cluster.leading = !changesLeader;
+        cluster.runFor(ofSeconds(1));
+        cluster.leading = true;
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.multipliedBy(3));
+        assertThat(cluster.getState().since()).isLessThanOrEqualTo(readTimestamp);
+
+        long pausedTimestamp = cluster.getState().lastTimestamp();
+        cluster.nodes.get(2).paused = !isKilled;
+        cluster.runFor(
+                isKilled ? Duration.ofMillis(2 * PausedGateways.PROBE_INTERVAL_MILLIS) : Retention.MAX_READ_HOLD);
+        assertThat(cluster.getState().since()).isGreaterThan(pausedTimestamp);
     }
 
     @Test

@@ -140,6 +140,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         return CompletableFuture.completedFuture(null);
     }
 
+    @Override
+    public CompletableFuture<Boolean> probePort(NodeAddress address) {
+        return CompletableFuture.completedFuture(nodes.get(address.port()).paused);
+    }
+
     private void checkTransition(Topology current, Topology next) {
         long workerVersion = controller.createReport().nodes().values().stream()
                 .mapToLong(report -> report.heartbeat().workerTopologyVersion())
@@ -160,6 +165,9 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     final class FakeNode {
         final Topology.Node identity;
         boolean running = true;
+        /** Whether the port of a node that is not running accepts connections. */
+        boolean paused;
+
         boolean checkpointing = true;
         boolean serving = true;
         boolean hasGateway = true;

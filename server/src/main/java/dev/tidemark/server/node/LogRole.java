@@ -15,7 +15,10 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A log replica with the sequencer and the controller that run on it while it leads. */
 final class LogRole implements ControlledLog, AutoCloseable {
+    private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+
+    private final Map<NodeAddress, NodeAddress> peerRoutes;
     private final SequencerService sequencer;
     private final RaftLog log;
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
@@ -38,6 +44,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
             MeterRegistry registry,
             Consumer<String> logIdListener)
             throws IOException {
+        peerRoutes = config.peerRoutes();
         sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
         log = RaftLog.open(
                 new LogOptions(
@@ -91,6 +98,21 @@ final class LogRole implements ControlledLog, AutoCloseable {
     @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
         return log.changeReplicas(replicas);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probePort(NodeAddress address) {
+        NodeAddress route = peerRoutes.getOrDefault(address, address);
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (Socket socket = new Socket()) {
+                        socket.connect(new InetSocketAddress(route.host(), route.port()), PROBE_TIMEOUT_MILLIS);
+                        return true;
+                    } catch (IOException _) {
+                        return false;
+                    }
+                },
+                Thread.ofPlatform().name("port-probe").daemon()::start);
     }
 
     void allowTruncation(long timestamp) {
