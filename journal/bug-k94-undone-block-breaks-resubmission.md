@@ -14,9 +14,10 @@ The next outcome of the request lists the undone writes, which answer a resubmit
 Their RETURNING rows are not stored, so such a write gets TM004. Numbering the block without an outcome would leave a gap at which the look-up
 stops, and recording an outcome would make a rollback use up the id.
 
-Two cases still get TM002: the next transaction is a DDL statement, whose signature is only its digest, or the block failed in the pipeline of its COMMIT.
+The outcome of a DDL statement lists them too. The statements of a block that fails in the pipeline of its COMMIT are never buffered, so they are taken from
+the report of the failed commit. Their resubmission first gets TM002 from the commit round, and is then answered from that list if it repeats the failed block.
 
 ## Test
 
 `ResubmissionTest.resumesRequestAfterBlockWhoseWritesWereUndone`, `resumesRequestAfterFailedBlock` and `neverReportsWriteOfUndoneBlockAsCommitted`.
-`resumesRequestWithDefinitionAfterUndoneBlock` is expected to fail.
+Also `resumesRequestWithDefinitionAfterUndoneBlock` and `resumesRequestAfterBlockThatFailedInThePipelineOfItsCommit`.

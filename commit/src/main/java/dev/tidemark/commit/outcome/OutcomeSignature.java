@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     result columns, 8 more bytes for each follow, which hash the names of its columns.
  * @param interaction present if the client received results before the commit
  * @param parameterOids by the digest of user and text, the parameter types of the statements for which the planner inferred
- *     one other than text. Absent if there are none, and in an outcome of a release up to 0.3.0.
+ *     one other than text. A list that is too short repeats. Absent if there are none, and in an outcome of a release up to 0.3.0.
  */
 public record OutcomeSignature(
         Bytes digests,
@@ -67,6 +67,11 @@ public record OutcomeSignature(
             buffer.putLong(digest);
         }
         return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null);
+    }
+
+    /** Returns the signature of the DDL statement with {@code digest}, before which its request has undone {@code undoneWrites}. */
+    public static OutcomeSignature createForDefinition(long digest, List<UndoneWrite> undoneWrites) {
+        return create(new long[] {digest}, undoneWrites.isEmpty() ? null : new Interaction(0, undoneWrites));
     }
 
     public OutcomeSignature withParameterOids(Map<Long, List<Integer>> oids) {

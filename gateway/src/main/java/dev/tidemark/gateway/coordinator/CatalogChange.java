@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
@@ -10,14 +11,14 @@ import java.util.function.Function;
  * One step of a DDL statement.
  *
  * @param catalog replaces the catalog, atomically with {@code writes}
- * @param digest that of the statement, which the outcome of a request id records
+ * @param signature that of the statement, which the outcome of a request id records
  * @param rebaser applies the step to a later catalog. Its result is empty unless the step has the same {@code writes} there.
  */
 public record CatalogChange(
         Catalog catalog,
         List<Statement> writes,
         TransactionId id,
-        long digest,
+        OutcomeSignature signature,
         Function<Catalog, Optional<Catalog>> rebaser) {
     boolean followsCatalog(Catalog latest) {
         return latest.version() + 1 == catalog.version();
@@ -27,6 +28,6 @@ public record CatalogChange(
     Optional<CatalogChange> rebaseOnto(Catalog latest) {
         return followsCatalog(latest)
                 ? Optional.of(this)
-                : rebaser.apply(latest).map(rebased -> new CatalogChange(rebased, writes, id, digest, rebaser));
+                : rebaser.apply(latest).map(rebased -> new CatalogChange(rebased, writes, id, signature, rebaser));
     }
 }

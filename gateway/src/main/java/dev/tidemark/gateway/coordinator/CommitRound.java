@@ -58,7 +58,7 @@ final class CommitRound {
         this.boundaries = boundaries;
         this.catalogChange = catalogChange;
         outcomes = new RecordedOutcomes(
-                services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.digest());
+                services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
         reservations = new ReservationPolicy(services.platform().generateRandom());
         catchUpStartNanos = services.platform().getNanos();

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -40,7 +41,14 @@ public interface Coordinator {
      */
     default @Nullable CommitReport changeCatalog(
             Catalog newCatalog, List<Statement> writes, TransactionId id, long digest, Cancellation cancellation) {
-        return changeCatalog(new CatalogChange(newCatalog, writes, id, digest, _ -> Optional.empty()), cancellation);
+        return changeCatalog(
+                new CatalogChange(
+                        newCatalog,
+                        writes,
+                        id,
+                        OutcomeSignature.createForDefinition(digest, List.of()),
+                        _ -> Optional.empty()),
+                cancellation);
     }
 
     /** Commits {@code planned}. Returns null, with nothing written, if the step must be repeated on a later catalog. */

@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.StatementOutput;
@@ -70,16 +72,12 @@ public final class OutcomeReplay {
         return outcome;
     }
 
-    /** Returns the row count of the DDL statement with {@code digest}, which must be all that the transaction did. */
-    public long replayDefinition(long digest) {
-        if (outcome.signature() != null && !outcome.signature().equals(createDefinitionSignature(digest))) {
+    /** Returns the row count of the DDL statement with {@code signature}, which must be all that the transaction did. */
+    public long replayDefinition(OutcomeSignature signature) {
+        if (outcome.signature() != null && !outcome.signature().digests().equals(signature.digests())) {
             throw createMismatch();
         }
         return outcome.getRowCount();
-    }
-
-    static OutcomeSignature createDefinitionSignature(long digest) {
-        return OutcomeSignature.create(new long[] {digest}, null);
     }
 
     /**
@@ -96,6 +94,20 @@ public final class OutcomeReplay {
     /** Declares that the further statements do not belong to an earlier block. */
     void skipEarlierWrites() {
         expectedEarlierWrites.clear();
+    }
+
+    /** Returns whether {@code statements} repeat the expected writes of an earlier block up to one that failed. */
+    boolean expectsFailure(List<Statement> statements) {
+        PeekingIterator<OutcomeSignature.UndoneWrite> expected =
+                Iterators.peekingIterator(expectedEarlierWrites.iterator());
+        for (Statement statement : statements) {
+            if (expected.hasNext()
+                    && expected.peek().digest() == statement.digest().getAsLong()
+                    && expected.next().errorState() != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     List<OutcomeSignature.UndoneWrite> getAnsweredEarlierWrites() {
@@ -138,6 +150,9 @@ public final class OutcomeReplay {
      */
     @Nullable
     StatementOutput replayStatement(Statement statement, LiveStatement planned) {
+        if (planned.isQuery() && expectsFailure(List.of(statement))) {
+            return replayEarlierWrite(statement, planned);
+        }
         int index = outputIndex;
         for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
             if (isRecordedAt(index, statement, planned)) {
@@ -300,7 +315,7 @@ public final class OutcomeReplay {
         if (undone.errorState() != null) {
             SqlError error = SqlError.of(
                     undone.errorState(),
-                    "the statement failed when its transaction was first submitted, and was rolled back to a savepoint");
+                    "the statement failed when its transaction was first submitted, and was rolled back");
             throw (undone.constraintName() == null ? error : error.withConstraintName(undone.constraintName()))
                     .toException();
         }

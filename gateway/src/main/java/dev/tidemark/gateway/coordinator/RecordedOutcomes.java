@@ -44,7 +44,7 @@ final class RecordedOutcomes {
     private final List<TransactionId> requestIds = new ArrayList<>(1);
 
     /** Present if the round ends with a DDL statement. Its writes depend on the catalog, so they do not identify it. */
-    private final @Nullable Long definitionDigest;
+    private final @Nullable OutcomeSignature definitionSignature;
 
     private boolean hasStartedRead;
     private boolean skipsProbe;
@@ -54,12 +54,12 @@ final class RecordedOutcomes {
             TransactionState state,
             Workspace workspace,
             List<Boundary> boundaries,
-            @Nullable Long definitionDigest) {
+            @Nullable OutcomeSignature definitionSignature) {
         this.services = services;
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
-        this.definitionDigest = definitionDigest;
+        this.definitionSignature = definitionSignature;
         live = workspace.getLive();
         for (Boundary boundary : boundaries) {
             if (boundary.id() instanceof TransactionId.Request) {
@@ -176,8 +176,8 @@ final class RecordedOutcomes {
     }
 
     private OutcomeSignature createSignature(int startIndex, Boundary boundary) {
-        if (definitionDigest != null && boundary == boundaries.getLast()) {
-            return OutcomeReplay.createDefinitionSignature(definitionDigest);
+        if (definitionSignature != null && boundary == boundaries.getLast()) {
+            return definitionSignature;
         }
         long[] digests = streamRecordedIndexes(startIndex, boundary)
                 .mapToLong(index -> workspace.getStatement(index).digest().getAsLong())
@@ -247,8 +247,9 @@ final class RecordedOutcomes {
         if (isOwnStage) {
             workspace.markStageCommitted();
         }
-        if (definitionDigest != null && boundary == boundaries.getLast()) {
-            return List.of(new StatementResult(replay.replayDefinition(definitionDigest), UpdateCursor.of(List.of())));
+        if (definitionSignature != null && boundary == boundaries.getLast()) {
+            return List.of(
+                    new StatementResult(replay.replayDefinition(definitionSignature), UpdateCursor.of(List.of())));
         }
         replay.skipUndoneWrites();
         Map<Integer, StatementOutput> outputs = new TreeMap<>();

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeSignature;
@@ -64,7 +65,8 @@ final class ResubmittableTransaction implements Transaction {
                 && requestId != null
                 && !requestId.equals(checkedId)
                 && sent.getWrites().isEmpty()) {
-            replay = findReplay(requestId, cancellation);
+            // At the snapshot, the writes either are replayed or meet no row of another submission.
+            replay = findReplay(requestId, delegate.takeSnapshot(cancellation), cancellation);
         }
         if (replay != null) {
             StatementResult result = replayStatement(replay, statement, false, cancellation);
@@ -98,9 +100,19 @@ final class ResubmittableTransaction implements Transaction {
                 : errorState.getCode().startsWith("22") || errorState.getCode().startsWith("23");
     }
 
-    /** Reads at the snapshot, so the writes either are replayed or meet no row of another submission. */
-    private @Nullable OutcomeReplay findReplay(TransactionId.Request id, Cancellation cancellation) {
-        ClusterSnapshot clusterSnapshot = delegate.takeSnapshot(cancellation);
+    /** Returns a replay if {@code statements} got {@code error} because they repeat a block that failed in the pipeline of its COMMIT. */
+    private @Nullable OutcomeReplay findReplayOfFailure(
+            TransactionId.Request id, List<Statement> statements, SqlError error, Cancellation cancellation) {
+        if (error.state() != SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS
+                || !sent.getWrites().isEmpty()) {
+            return null;
+        }
+        OutcomeReplay found = findReplay(id, services.snapshots().refreshSnapshot(cancellation), cancellation);
+        return found != null && found.expectsFailure(statements) ? found : null;
+    }
+
+    private @Nullable OutcomeReplay findReplay(
+            TransactionId.Request id, ClusterSnapshot clusterSnapshot, Cancellation cancellation) {
         Outcome outcome = new ClusterOutcomeStore(services).findCommitted(id, clusterSnapshot, cancellation);
         checkedId = id;
         if (outcome == null) {
@@ -185,6 +197,7 @@ final class ResubmittableTransaction implements Transaction {
         TransactionId id = bufferedId != null
                 ? bufferedId
                 : endIndex == steps.size() ? lastId : steps.get(endIndex - 1).transactionId();
+        List<Statement> statements = Lists.transform(steps.subList(0, endIndex), Step::statement);
         dropReplayOfUndoneId(id);
         if (replay == null) {
             sent.endTransaction(Objects.requireNonNull(id));
@@ -195,15 +208,25 @@ final class ResubmittableTransaction implements Transaction {
                 // same path.
                 delegate.lockRows(_ -> List.of(), cancellation);
             }
-            return delegate.commit(steps, lastId, cancellation);
+            CommitReport report = delegate.commit(steps, lastId, cancellation);
+            if (report.error() == null
+                    || !report.timestamps().isEmpty()
+                    || !(id instanceof TransactionId.Request request)) {
+                return report;
+            }
+            replay = findReplayOfFailure(request, statements, report.error(), cancellation);
+            if (replay == null) {
+                sent.addFailedRound(statements, report.results(), report.error());
+                return report;
+            }
+        } else if (!replay.expectsFailure(statements)) {
+            replay.skipEarlierWrites();
         }
-        replay.skipEarlierWrites();
         List<StatementResult> results = new ArrayList<>(Collections.nCopies(
                 replayedCount, new StatementResult(0, UpdateCursor.of(List.of()), replay.findRowCountError())));
         try {
-            for (Step step : steps.subList(0, endIndex)) {
-                results.add(
-                        replayStatement(replay, step.statement(), id instanceof TransactionId.Session, cancellation));
+            for (Statement statement : statements) {
+                results.add(replayStatement(replay, statement, id instanceof TransactionId.Session, cancellation));
             }
             replay.checkComplete();
             if (!replay.getOutcome().id().equals(id)) {

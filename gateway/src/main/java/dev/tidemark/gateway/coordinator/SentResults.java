@@ -42,6 +42,29 @@ final class SentResults {
                         writes.size(), statement.digest().getAsLong(), 0, error.state(), error.constraintName()));
     }
 
+    /**
+     * Records the queued {@code statements} of a commit that has failed with {@code error}. {@code results} start with those of the
+     * buffered writes. A query is recorded only if it is the one that failed.
+     */
+    void addFailedRound(List<Statement> statements, List<StatementResult> results, SqlError error) {
+        int bufferedCount = writes.size();
+        int failedIndex = results.size() - bufferedCount;
+        if (failedIndex < 0 || failedIndex >= statements.size()) {
+            return;
+        }
+        for (int index = 0; index < failedIndex; index++) {
+            if (!statements.get(index).digest().isQuery()) {
+                addWrite(
+                        statements.get(index),
+                        results.get(bufferedCount + index).rowCount());
+            }
+        }
+        // The digest of a failed COPY would wait for data that the client may not send.
+        if (statements.get(failedIndex).input() == null) {
+            addFailedWrite(statements.get(failedIndex), error);
+        }
+    }
+
     void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> unordered) {
         unorderedWrites = unordered;
     }

@@ -37,6 +37,10 @@ public record Statement(
             return getAsLong();
         }
 
+        default boolean isQuery() {
+            return false;
+        }
+
         /** Returns the types of all parameters if the planner inferred one other than text, and otherwise none. */
         default List<Integer> listInferredOids() {
             return List.of();

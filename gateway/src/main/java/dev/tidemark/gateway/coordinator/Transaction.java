@@ -77,7 +77,7 @@ public interface Transaction extends AutoCloseable {
     /** Discards all but the first {@code bufferedStatementCount} buffered writes. */
     void rollBackTo(int bufferedStatementCount);
 
-    /** Returns every write that {@link #bufferWrite} has evaluated, as undone. The transaction must not commit afterwards. */
+    /** Returns every write that {@link #bufferWrite} or a failed {@link #commit} has evaluated, as undone. The transaction must not commit afterwards. */
     default List<OutcomeSignature.UndoneWrite> undoAllWrites() {
         return List.of();
     }

@@ -67,7 +67,8 @@ public final class WritesBeforeDdl {
             result = new CommitRound(services, state, workspace, boundaries, step).run();
         } catch (Workspace.PlanChangedException e) {
             // The conflicting DDL may be that of another submission of this request.
-            result = new RecordedOutcomes(services, state, workspace, boundaries, step.digest()).replayAfterFailure();
+            result =
+                    new RecordedOutcomes(services, state, workspace, boundaries, step.signature()).replayAfterFailure();
             if (result == null) {
                 removeStep(e);
                 return null;

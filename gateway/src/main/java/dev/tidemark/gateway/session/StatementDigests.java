@@ -11,6 +11,7 @@ import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,11 @@ final class StatementDigests {
             @Override
             public long hashText() {
                 return computeTextDigest(login, portal.getStatement().getTextHash());
+            }
+
+            @Override
+            public boolean isQuery() {
+                return portal.getPlan().getKind() == StatementKind.QUERY;
             }
 
             @Override

@@ -77,7 +77,8 @@ final class UnplannableWrites {
                                 && !declaredTypes.get(index).equals(SqlType.UNKNOWN)
                         ? declaredTypes.get(index)
                         : Objects.requireNonNullElse(
-                                index < oids.size() ? TypeNames.findType(oids.get(index)) : null, SqlType.TEXT))
+                                oids.isEmpty() ? null : TypeNames.findType(oids.get(index % oids.size())),
+                                SqlType.TEXT))
                 .toList();
         return new CompiledStatement(
                 parsed,

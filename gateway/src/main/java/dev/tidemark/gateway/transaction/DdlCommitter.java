@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.coordinator.CatalogChange;
@@ -68,7 +69,7 @@ public final class DdlCommitter {
         if (outcome == null) {
             return null;
         }
-        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(digest);
+        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(createSignature(digest));
         // A concurrent submission has committed the earlier writes too.
         commitEarlierWrites();
         recordCommit(outcome.timestamp());
@@ -91,13 +92,15 @@ public final class DdlCommitter {
             Cancellation cancellation) {
         if (completesStatement && earlier != null) {
             return commitWithEarlierWrites(
-                    earlier, new CatalogChange(catalog, writes, allocateId(requestId), digest, rebaser), cancellation);
+                    earlier,
+                    new CatalogChange(catalog, writes, allocateId(requestId), createSignature(digest), rebaser),
+                    cancellation);
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         TransactionId id = completesStatement ? allocateId(requestId) : runner.allocateInternalTransactionId();
         CommitReport report = resources
                 .coordinator()
-                .changeCatalog(new CatalogChange(catalog, writes, id, digest, rebaser), cancellation);
+                .changeCatalog(new CatalogChange(catalog, writes, id, createSignature(digest), rebaser), cancellation);
         if (report == null) {
             return null;
         }
@@ -137,6 +140,11 @@ public final class DdlCommitter {
                             .findFirst()
                             .orElse(null));
         }
+    }
+
+    /** The undone writes belong to the first outcome after them, which is that of the earlier writes if there are any. */
+    private OutcomeSignature createSignature(long digest) {
+        return OutcomeSignature.createForDefinition(digest, earlier == null ? runner.listUnorderedWrites() : List.of());
     }
 
     private TransactionId allocateId(TransactionId.@Nullable Request preferred) {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -194,6 +195,10 @@ final class StatementRunner {
             if (committing.hasReplayed()) {
                 history.markReplayed();
             }
+            if (ending == Ending.EXPLICIT_COMMIT && !commitEnded) {
+                // The block stays open, and the client may continue the request with ROLLBACK AND CHAIN.
+                recordUndoneBlock(committing);
+            }
             answerRound(round, count, ending);
         } finally {
             committing.release();
@@ -335,10 +340,20 @@ final class StatementRunner {
 
     /** Closes a transaction that records no outcome, and leaves its writes to the next outcome of the request id. */
     void abandonTransaction() {
-        if (transaction != null && resources.settings().peekRequestId() != null) {
-            transaction.undoAllWrites().forEach(unorderedWrites::addWriteOfUndoneBlock);
+        if (transaction != null) {
+            recordUndoneBlock(transaction);
         }
         closeTransaction();
+    }
+
+    private void recordUndoneBlock(OpenTransaction undone) {
+        if (resources.settings().peekRequestId() != null) {
+            undone.undoAllWrites().forEach(unorderedWrites::addWriteOfUndoneBlock);
+        }
+    }
+
+    List<OutcomeSignature.UndoneWrite> listUnorderedWrites() {
+        return unorderedWrites.listWrites();
     }
 
     /** Discards the buffered writes and the snapshot. */

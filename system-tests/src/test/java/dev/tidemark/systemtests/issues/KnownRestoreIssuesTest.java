@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,23 @@ class KnownRestoreIssuesTest {
             target.runBackupCommand("restore", file).getSuccessfulOutput();
 
             expectFailure("K32", () -> assertPaymentIsRefused(connection, "fenced"));
+        }
+    }
+
+    @Test
+    void writeOfAnEarlierReleaseKeepsItsParameterTypesAfterItsTableIsDropped() throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect();
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO scans VALUES (?)")) {
+            target.runBackupCommand(
+                            "restore",
+                            Path.of("src/test/backups/parameter-types-0.3.0.backup")
+                                    .toAbsolutePath())
+                    .getSuccessfulOutput();
+            executeAll(connection, "BEGIN", "SET LOCAL tidemark.request_id = 'scan'");
+            String typeName = insert.getParameterMetaData().getParameterTypeName(1);
+
+            expectFailure("K179", () -> assertThat(typeName).isEqualTo("int4"));
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
 import java.sql.Connection;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.Types;
 import java.util.List;
@@ -377,18 +377,20 @@ class RequestIdTest extends ProtocolFixture {
     @Test
     void writeWithManyParametersKeepsTheirTypesAfterItsTableIsDropped() throws Exception {
         id = "many-parameters";
-        String sql = "INSERT INTO scans VALUES (?)" + ", (?)".repeat(1_000);
+        String sql = "INSERT INTO scans VALUES " + "(?, ?), ".repeat(500) + "(?, 1)";
         try (Connection connection = cluster.connect(1);
                 PreparedStatement first = connection.prepareStatement(sql);
                 PreparedStatement second = connection.prepareStatement(sql)) {
-            executeAll(connection, "CREATE TABLE scans (dock int)", "BEGIN", formatSetId());
+            executeAll(connection, "CREATE TABLE scans (dock int, weight bigint)", "BEGIN", formatSetId());
             for (int number = 1; number <= 1_001; number++) {
                 first.setObject(number, "1", Types.OTHER);
             }
             first.execute();
             executeAll(connection, "COMMIT", "DROP TABLE scans", "BEGIN", formatSetId());
-            String typeName = second.getParameterMetaData().getParameterTypeName(1);
-            expectFailure("K179", () -> assertThat(typeName).isEqualTo("int4"));
+            ParameterMetaData types = second.getParameterMetaData();
+            for (int number = 1; number <= 1_001; number++) {
+                assertThat(types.getParameterTypeName(number)).isEqualTo(number % 2 == 1 ? "int4" : "int8");
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidemark.systemtests.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import java.util.ArrayList;
@@ -112,13 +113,60 @@ class ResubmissionTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=0 1=0 2=0");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE yards (id int)",
+                "CREATE TABLE yard_copies AS SELECT * FROM t",
+                "DROP TABLE IF EXISTS missing",
+                "INSERT INTO t VALUES (8, 0); CREATE TABLE gates (id int)"
+            })
+    void resumesRequestWithDefinitionAfterUndoneBlock(String definition) {
+        String prefix = setId + ";" + INCREMENT + "; BEGIN;" + formatInsert(9) + "; ROLLBACK;";
+        assertThat(client.runQuery(prefix + definition)).doesNotContain("E(");
+        assertThat(client.runQuery(prefix + definition + ";" + INCREMENT)).doesNotContain("E(");
+        assertThat(client.runQuery(prefix + "CREATE TABLE others (id int)")).endsWith("E(TM002) Z(I)");
+        assertThat(readTable()).startsWith("0=2").doesNotContain("9=");
+    }
+
+    /** The arguments of each format are an insert, a failing insert and an update. A bar separates two pipelines. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%2$s",
+                "%1$s; %3$s; %2$s; %1$s",
+                "%1$s | %3$s; %2$s",
+                "%3$s | %2$s",
+                "%1$s; SELECT 1; %3$s; SELECT 1 / (id - id) FROM t",
+                "%1$s; %3$s; ROLLBACK AND CHAIN; %3$s; %2$s"
+            })
+    void resumesRequestAfterBlockThatFailedInThePipelineOfItsCommit(String format) {
+        client.runQuery(ATOMIC_MODE);
+        List<String> request = Splitter.on('|')
+                .splitToList("BEGIN;" + setId + "|" + format.formatted(formatInsert(9), formatInsert(0), UPDATE_ALL)
+                        + "; COMMIT | ROLLBACK AND CHAIN;" + UPDATE_ALL + "| COMMIT");
+        List<String> responses = request.stream().map(client::runQuery).toList();
+        assertThat(responses.get(responses.size() - 3)).endsWith("Z(E)");
+        assertThat(request.stream().map(client::runQuery).toList()).isEqualTo(responses);
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
     @Test
-    void resumesRequestWithDefinitionAfterUndoneBlock() throws Exception {
-        String request =
-                setId + ";" + INCREMENT + "; BEGIN;" + formatInsert(9) + "; ROLLBACK; CREATE TABLE yards (id int)";
-        assertThat(client.runQuery(request)).doesNotContain("E(");
-        String response = client.runQuery(request);
-        ExpectedFailure.expectFailure("K94", () -> assertThat(response).doesNotContain("E("));
+    void refusesOtherWriteUnderNumberedId() {
+        String setNumberedId = "SET LOCAL tidemark.request_id = '" + id + "/%d'";
+        client.runPipeline(setId, INCREMENT, INCREMENT);
+        assertThat(client.runPipeline(setNumberedId.formatted(2), UPDATE_ALL)).endsWith("E(TM002) Z(I)");
+        client.runPipeline(setNumberedId.formatted(3), UPDATE_ALL);
+        assertThat(client.runPipeline(setId, INCREMENT, INCREMENT, INCREMENT)).endsWith("E(TM002) Z(I)");
+        assertThat(readTable()).isEqualTo("0=3");
+    }
+
+    @Test
+    void lookUpOmitsSeparateRequestWithNumberedId() throws Exception {
+        client.runPipeline(setId, INCREMENT);
+        observer.runPipeline("SET LOCAL tidemark.request_id = '" + id + "/2'", formatInsert(1));
+        String transactionCount = client.queryRow("SELECT transaction_count FROM tidemark.outcome('" + id + "')");
+        ExpectedFailure.expectFailure("K172", () -> assertThat(transactionCount).isEqualTo("1"));
     }
 
     /** The first argument of each format inserts a row, and the second updates all rows. */
