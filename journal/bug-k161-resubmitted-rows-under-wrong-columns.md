@@ -8,6 +8,8 @@
 
 **Fix.** The signature of an outcome also holds a hash of each statement's column names, and stored rows whose names differ give TM001. The names are not part of a plan, so the sequencer's hash of the types stays as it is.
 
-**Cost.** 8 bytes for each statement of a transaction that has a request id and returns rows. Outcomes of 0.3.0 have no names, and replay as before until their rows expire.
+**Cost.** 8 bytes for each statement of a transaction that has a request id and returns rows.
 
-**Test.** `ResubmissionTest.returnsStoredRowsOnlyUnderTheirColumnNames`.
+**Outcomes of 0.3.0** have no names. Their rows give TM001 if the text may expand columns and the catalog's retired names show a later change in one of its relations. **Open:** DDL discards the retired names that are older than the history retention, while the rows last for the outcome retention. Refusing all such rows was rejected, because it would fail every `RETURNING *` that the upgrade's restart interrupted.
+
+**Test.** `ResubmissionTest.returnsStoredRowsOnlyUnderTheirColumnNames`, and the test of that name in `ReleaseCompatibilityTest`, whose last check is expected to fail.

@@ -84,9 +84,9 @@ public record OutcomeSignature(
                 && ByteBuffer.wrap(digests.getArray()).getLong(index * Long.BYTES) == digest;
     }
 
-    /** Returns whether the output at {@code index}, of {@code outputCount}, is known to have other column names than {@code nameHash}. */
-    public boolean hasOtherColumnNames(int index, int outputCount, long nameHash) {
-        return digests.getLength() / Long.BYTES > outputCount && !hasDigest(outputCount + index, nameHash);
+    /** Returns whether the hashes of column names follow the digests of {@code outputCount} outputs. */
+    public boolean hasColumnNames(int outputCount) {
+        return digests.getLength() / Long.BYTES > outputCount;
     }
 
     public Bytes encode() {

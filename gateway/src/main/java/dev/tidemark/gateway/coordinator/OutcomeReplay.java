@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
@@ -13,12 +14,17 @@ import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeReplay {
     private final Outcome outcome;
+    private final Supplier<Catalog> catalog;
     private final List<OutcomeSignature.UndoneWrite> undoneWrites;
 
     /** Those of {@link #undoneWrites} with a negative index that have not answered a statement. */
@@ -53,7 +60,8 @@ public final class OutcomeReplay {
     private final List<Integer> answeredIndexes = new ArrayList<>();
 
     /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
-    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
+    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon, Supplier<Catalog> catalog) {
+        this.catalog = catalog;
         this.outcome = outcome;
         OutcomeSignature signature = outcome.signature();
         undoneWrites = signature == null || signature.interaction() == null
@@ -156,7 +164,7 @@ public final class OutcomeReplay {
         int index = outputIndex;
         for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
             if (isRecordedAt(index, statement, planned)) {
-                return takeOutput(index, statement);
+                return takeOutput(index, statement, planned);
             }
         }
         if (planned.isQuery()) {
@@ -185,7 +193,7 @@ public final class OutcomeReplay {
             answeredIndexes.removeLast();
             contradictedIndexes.set(
                     outputIndex, outcome.outputs().get(outputIndex).rowCount() != output.rowCount());
-            takeOutput(outputIndex, statement);
+            takeOutput(outputIndex, statement, planned);
         }
         return output;
     }
@@ -198,7 +206,7 @@ public final class OutcomeReplay {
             return replayUndoneWrite(undone, planned);
         }
         return isNextOutput(statement, planned) && !continuesUndoneWrites(statement)
-                ? takeOutput(outputIndex, statement)
+                ? takeOutput(outputIndex, statement, planned)
                 : replayUnorderedWrite(statement, planned);
     }
 
@@ -249,12 +257,25 @@ public final class OutcomeReplay {
                 : signature.hasDigest(index, statement.digest().getAsLong());
     }
 
-    private StatementOutput takeOutput(int index, Statement statement) {
+    /** An outcome of a release up to 0.3.0 has no names, so any change of a name in the statement's relations counts. */
+    private boolean hasOtherColumnNames(int index, Statement statement, LiveStatement planned) {
+        int outputCount = outcome.outputs().size();
+        if (outcome.signature() instanceof OutcomeSignature signature && signature.hasColumnNames(outputCount)) {
+            return !signature.hasDigest(outputCount + index, statement.digest().hashColumnNames());
+        }
+        if (!planned.returnsRows() || !statement.digest().mayExpandColumns()) {
+            return false;
+        }
+        Set<Integer> relationIds = new HashSet<>(statement.namedColumns().get().keySet());
+        if (planned.getPlan() instanceof ExecutablePlan plan && plan.getPlan() instanceof StatementPlan.Write write) {
+            relationIds.add(write.tableId());
+        }
+        return RetiredNames.hasChangedSince(catalog.get(), relationIds, outcome.timestamp());
+    }
+
+    private StatementOutput takeOutput(int index, Statement statement, LiveStatement planned) {
         StatementOutput output = outcome.outputs().get(index);
-        if (output.rowCount() > 0
-                && outcome.signature() instanceof OutcomeSignature signature
-                && signature.hasOtherColumnNames(
-                        index, outcome.outputs().size(), statement.digest().hashColumnNames())) {
+        if (output.rowCount() > 0 && hasOtherColumnNames(index, statement, planned)) {
             renamedOutputs.add(output);
         }
         answeredIndexes.add(index);

@@ -241,7 +241,7 @@ final class RecordedOutcomes {
     }
 
     private List<StatementResult> replayTransaction(int startIndex, Boundary boundary, Outcome outcome) {
-        OutcomeReplay replay = new OutcomeReplay(outcome, getHorizon());
+        OutcomeReplay replay = new OutcomeReplay(outcome, getHorizon(), live::getCatalog);
         Stage stage = workspace.getStage();
         boolean isOwnStage = stage != null && stage.getId() == outcome.stageId();
         if (isOwnStage) {

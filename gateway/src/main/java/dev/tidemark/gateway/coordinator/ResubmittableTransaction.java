@@ -118,7 +118,7 @@ final class ResubmittableTransaction implements Transaction {
         if (outcome == null) {
             return null;
         }
-        OutcomeReplay found = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
+        OutcomeReplay found = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon(), this::getCatalog);
         found.expectEarlierWrites(sent.countWritesOfEarlierBlocks());
         return found;
     }

@@ -46,6 +46,11 @@ public record Statement(
             return List.of();
         }
 
+        /** Returns whether the catalog, and not only the text, may decide the names of the result columns. */
+        default boolean mayExpandColumns() {
+            return false;
+        }
+
         /** Returns a hash of the names of the result columns in the last plan, or 0 if there are none. */
         default long hashColumnNames() {
             return 0;

@@ -66,6 +66,11 @@ final class StatementDigests {
             }
 
             @Override
+            public boolean mayExpandColumns() {
+                return isQuery() || portal.getStatement().getVisibleText().contains("*");
+            }
+
+            @Override
             public long hashColumnNames() {
                 return hashNames(
                         portal.getPlan().getAction() instanceof Action.CopyOut copy

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** The unpacked files of one node of an earlier release: {@code data}, and optionally {@code backup}. */
 record ReleaseArchive(Path directory) {
-    /** Holds sound databases. Its subdirectory {@code damaged} holds those that a bug of their release has damaged. */
+    /** Holds sound databases. Its subdirectory {@code damaged} holds those that a bug of their release has damaged, and {@code outcomes} one with result rows. */
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "releases").toAbsolutePath();
 
     /** A data directory belongs to one address. This one is below the range of the other tests' ports. */

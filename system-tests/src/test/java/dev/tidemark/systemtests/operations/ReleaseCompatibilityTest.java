@@ -5,6 +5,7 @@ import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,6 +92,36 @@ class ReleaseCompatibilityTest {
             executeAll(connection, "DELETE FROM sales");
             assertThat(queryText(connection, "SELECT * FROM matching_sales")).isEqualTo("0");
             waitForLogMessages(cluster, "table holds may be damaged");
+        }
+    }
+
+    @Test
+    void returnsStoredRowsOnlyUnderTheirColumnNames() throws Exception {
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("outcomes").resolve("0.3.0-result-rows.tar.gz"));
+        try (TestCluster cluster = files.startCluster();
+                Connection connection = cluster.connect()) {
+            assertThat(resubmitRoute(connection, "routes", "routes", "*")).isEqualTo("1 Oslo Rome");
+            assertThat(resubmitRoute(connection, "target", "changed_routes", "target"))
+                    .isEqualTo("Rome");
+            assertThat(resubmitRoute(connection, "changed_routes", "changed_routes", "*"))
+                    .isEqualTo("TM001");
+            executeAll(connection, "DROP TABLE routes", "CREATE TABLE routes (id int, target text, origin text)");
+            assertThat(resubmitRoute(connection, "routes", "routes", "*")).isEqualTo("TM001");
+
+            String result = resubmitRoute(connection, "early_routes", "early_routes", "*");
+            ExpectedFailure.expectFailure("K161", () -> assertThat(result).isEqualTo("TM001"));
+        }
+    }
+
+    /** Returns the result row, or the SQLSTATE. */
+    private static String resubmitRoute(Connection connection, String requestId, String tableName, String columns) {
+        try {
+            executeAll(connection, "SET tidemark.request_id = '" + requestId + "'");
+            return queryText(
+                    connection, "INSERT INTO %s VALUES (1, 'Oslo', 'Rome') RETURNING %s".formatted(tableName, columns));
+        } catch (SQLException e) {
+            return e.getSQLState();
         }
     }
 
