@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -30,14 +31,27 @@ final class IndexedChanges {
     private static final Comparator<IndexEntry> ENTRY_ORDER =
             Comparator.comparing(IndexEntry::key).thenComparing(IndexEntry::primaryKey);
 
+    /** The indexes of an overlay exceed this size only while the pool has room. */
+    private static final long MAX_SCARCE_INDEX_BYTES = 16 << 20;
+
+    /** The node of the tree, the entry and the objects of its key. */
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
+
     private final Map<Bytes, RowChange> changes;
+    private final MemoryContext memory;
     private final Map<List<Integer>, Integer> scanCounts = new HashMap<>(0);
     private final Map<List<Integer>, NavigableSet<IndexEntry>> indexes = new HashMap<>(0);
+    private long indexBytes;
+
+    /** Doubles whenever an index does not fit, so that few attempts are wasted. */
+    private long maxScanCount = MAX_SCAN_COUNT;
 
     /** A change has one entry for its old row and one for its new row, unless they are equal. */
     private record IndexEntry(Bytes key, Bytes primaryKey) {}
 
-    IndexedChanges(Map<Bytes, RowChange> initialChanges) {
+    /** The indexes count in {@code memory}. */
+    IndexedChanges(Map<Bytes, RowChange> initialChanges, MemoryContext memory) {
+        this.memory = memory;
         changes = new LinkedHashMap<>(initialChanges);
     }
 
@@ -49,10 +63,40 @@ final class IndexedChanges {
     void applyChange(RowChange change) {
         RowChange previous = indexes.isEmpty() ? null : changes.get(change.key());
         RowChange current = changes.merge(change.key(), change, IndexedChanges::composeChanges);
+        if (indexes.isEmpty()) {
+            return;
+        }
         indexes.forEach((columns, index) -> {
-            streamEntries(previous, columns).forEach(index::remove);
-            streamEntries(current, columns).forEach(index::add);
+            streamEntries(previous, columns).filter(index::remove).forEach(entry -> countEntry(entry, -1));
+            addEntries(current, columns, index);
         });
+        if (isOverLimit()) {
+            dropIndexes();
+        }
+    }
+
+    /** Releases the memory of the indexes. Further reads may create them again. */
+    synchronized void dropIndexes() {
+        indexes.clear();
+        scanCounts.clear();
+        addIndexBytes(-indexBytes);
+    }
+
+    private void addEntries(@Nullable RowChange change, List<Integer> columns, NavigableSet<IndexEntry> index) {
+        streamEntries(change, columns).filter(index::add).forEach(entry -> countEntry(entry, 1));
+    }
+
+    private void countEntry(IndexEntry entry, long sign) {
+        addIndexBytes(sign * (ENTRY_OVERHEAD_BYTES + entry.key().getLength()));
+    }
+
+    private void addIndexBytes(long byteCount) {
+        indexBytes += byteCount;
+        memory.addBytes(byteCount);
+    }
+
+    private boolean isOverLimit() {
+        return memory.getUsedBytes() > MAX_SCARCE_INDEX_BYTES && memory.isScarce();
     }
 
     /** Returns, once each, at least the changes whose old or new row satisfies {@code condition}. */
@@ -91,9 +135,17 @@ final class IndexedChanges {
                 && changes.size() >= MIN_INDEXED_CHANGE_COUNT
                 && indexes.size() < MAX_INDEX_COUNT
                 && !indexes.containsKey(columns)
-                && scanCounts.merge(columns, 1, Integer::sum) > MAX_SCAN_COUNT) {
+                && scanCounts.merge(columns, 1, Integer::sum) > maxScanCount) {
             NavigableSet<IndexEntry> index = new TreeSet<>(ENTRY_ORDER);
-            changes.values().forEach(change -> streamEntries(change, columns).forEach(index::add));
+            long previousBytes = indexBytes;
+            for (RowChange change : changes.values()) {
+                addEntries(change, columns, index);
+                if (isOverLimit()) {
+                    addIndexBytes(previousBytes - indexBytes);
+                    maxScanCount *= 2;
+                    return null;
+                }
+            }
             indexes.put(columns, index);
         }
         return indexes.get(columns);

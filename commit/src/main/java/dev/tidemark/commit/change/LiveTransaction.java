@@ -36,7 +36,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     private Catalog catalog;
     private long timestamp;
-    private Overlay overlay = new Overlay();
+    private Overlay overlay;
     private int succeededCount;
     private @Nullable SqlError error;
     /** The last statement that reads tables or undoes others. Those before it cannot leave their keys to the stage. */
@@ -62,6 +62,7 @@ public final class LiveTransaction implements AutoCloseable {
         source = new RecordingSource(host, this::getCatalog, workingSet, timestamp, mustStaySmall);
         router = new ChangeRouter(statements, host, mustStaySmall);
         streamedQueries = new StreamedQueries(host.getDataflowLimits().memory());
+        overlay = new Overlay(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
     }
 
@@ -513,7 +514,8 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void restartPass() {
-        overlay = new Overlay();
+        overlay.releaseMemory();
+        overlay = new Overlay(host.getDataflowLimits().memory());
         hasDeferredProbes = false;
         succeededCount = 0;
         error = null;
@@ -524,7 +526,7 @@ public final class LiveTransaction implements AutoCloseable {
      * dataflows after a statement that fails now are left behind, so the caller must treat that failure as final.
      */
     private void advanceDataflows() {
-        Overlay previousOverlay = new Overlay();
+        Overlay previousOverlay = new Overlay(host.getDataflowLimits().memory());
         restartPass();
         while (error == null
                 && succeededCount < statements.size()
@@ -538,6 +540,7 @@ public final class LiveTransaction implements AutoCloseable {
             finishStatement(statement);
             previousOverlay.applyStatement(index, statement, previousChanges);
         }
+        previousOverlay.releaseMemory();
     }
 
     private DataSource createSource(LiveStatement statement, Overlay previous) {

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
@@ -16,6 +17,13 @@ import java.util.Set;
 
 /** The net changes of the statements that a transaction has evaluated so far, which later statements see. Not thread-safe. */
 public final class Overlay {
+    private static final int MAP_ENTRY_BYTES = 64;
+
+    private final MemoryContext transactionMemory;
+
+    /** Counts the indexes and {@link #supersededBytes}. {@link ChangeRouter} counts the changes themselves. */
+    private final MemoryContext memory;
+
     private final Map<Integer, IndexedChanges> changesByTable = new Int2ObjectArrayMap<>(2);
     private final List<TableChanges> additiveChanges = new ArrayList<>(0);
     /** The tables with changes that were too large to keep. */
@@ -24,12 +32,21 @@ public final class Overlay {
     private final List<UndoneChanges> undoneChanges = new ArrayList<>(0);
 
     private int openCursorCount;
+    private boolean released;
+
+    /** The size of the maps, while only cursors keep them. */
+    private long supersededBytes;
 
     private record UndoneChanges(int discardIndex, List<TableChanges> changes) {}
 
+    Overlay(MemoryContext transactionMemory) {
+        this.transactionMemory = transactionMemory;
+        memory = transactionMemory.createChild();
+    }
+
     /** Returns the net changes of {@code tables}, which apply in order. */
     public static List<TableChanges> mergeChanges(List<TableChanges> tables) {
-        Overlay overlay = new Overlay();
+        Overlay overlay = new Overlay(MemoryContext.UNTRACKED);
         overlay.applyChanges(tables);
         List<TableChanges> result = new ArrayList<>(overlay.additiveChanges);
         overlay.changesByTable.forEach((tableId, changes) -> result.add(new TableChanges(
@@ -56,7 +73,7 @@ public final class Overlay {
     /** Reverts {@code tables}, which must be the last changes that were applied and not reverted. */
     void revertChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
-            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of()));
+            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
             for (RowChange change : table.changes()) {
                 changes.applyChange(new RowChange(change.key(), change.newRow(), change.oldRow()));
             }
@@ -76,7 +93,23 @@ public final class Overlay {
     /** Notes a cursor that reads this overlay while further statements run, and returns what it must call when it closes. */
     Runnable registerCursor() {
         openCursorCount++;
-        return () -> openCursorCount--;
+        return () -> {
+            if (--openCursorCount == 0 && released) {
+                releaseMemory();
+            }
+        };
+    }
+
+    /** Notes that the transaction no longer uses this overlay, which then counts only for as long as a cursor reads it. */
+    void releaseMemory() {
+        released = true;
+        long byteCount = 0;
+        for (IndexedChanges changes : changesByTable.values()) {
+            changes.dropIndexes();
+            byteCount += openCursorCount == 0 ? 0 : (long) MAP_ENTRY_BYTES * changes.getChanges().size();
+        }
+        memory.addBytes(byteCount - supersededBytes);
+        supersededBytes = byteCount;
     }
 
     /** Returns this overlay, or a copy if a cursor is reading it. */
@@ -84,10 +117,11 @@ public final class Overlay {
         if (openCursorCount == 0) {
             return this;
         }
-        Overlay copy = new Overlay();
+        Overlay copy = new Overlay(transactionMemory);
         changesByTable.forEach(
-                (tableId, changes) -> copy.changesByTable.put(tableId, new IndexedChanges(changes.getChanges())));
+                (tableId, changes) -> copy.changesByTable.put(tableId, new IndexedChanges(changes.getChanges(), copy.memory)));
         copy.unreadableTableIds.addAll(unreadableTableIds);
+        releaseMemory();
         return copy;
     }
 
@@ -97,7 +131,7 @@ public final class Overlay {
                 additiveChanges.add(table);
                 continue;
             }
-            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of()));
+            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
             table.changes().forEach(changes::applyChange);
         }
     }

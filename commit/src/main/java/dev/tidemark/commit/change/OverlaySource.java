@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.memory.MemoryContext;
 import com.google.common.math.LongMath;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
@@ -97,7 +98,7 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
     public @Nullable DataSource openViewSource(long timestamp) {
         DataSource viewSource = committed.openViewSource(timestamp);
         Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
-        return viewSource == null ? null : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay());
+        return viewSource == null ? null : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay(MemoryContext.UNTRACKED));
     }
 
     @Override

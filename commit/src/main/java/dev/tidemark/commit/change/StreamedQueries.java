@@ -117,8 +117,8 @@ final class StreamedQueries {
                 && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp, false)) {
             return true;
         }
-        Overlay previous = new Overlay();
-        Overlay current = new Overlay();
+        Overlay previous = new Overlay(memory);
+        Overlay current = new Overlay(memory);
         int index = 0;
         for (StreamedQuery query : queries) {
             for (; index < query.getStatementIndex(); index++) {
@@ -132,6 +132,8 @@ final class StreamedQueries {
                 return false;
             }
         }
+        previous.releaseMemory();
+        current.releaseMemory();
         return true;
     }
 

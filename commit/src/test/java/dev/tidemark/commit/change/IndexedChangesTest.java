@@ -1,5 +1,8 @@
 package dev.tidemark.commit.change;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tidemark.core.memory.MemoryPool;
+import dev.tidemark.core.memory.MemoryContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.RowChange;
@@ -30,7 +33,7 @@ class IndexedChangesTest {
         for (long id = 0; id < ROW_COUNT; id += 2) {
             rows.put(id, createRow(id, random));
         }
-        IndexedChanges changes = new IndexedChanges(Map.of());
+        IndexedChanges changes = new IndexedChanges(Map.of(), MemoryContext.UNTRACKED);
         for (int step = 0; step < STEP_COUNT; step++) {
             long id = random.nextInt(ROW_COUNT);
             Row newRow = rows.containsKey(id) && random.nextBoolean() ? null : createRow(id, random);
@@ -51,6 +54,27 @@ class IndexedChangesTest {
                 assertThat(candidates).hasSameSizeAs(expected);
             }
         }
+    }
+
+    /** The index of 200,000 changes takes about 20 MiB, and the smaller pool is scarce from 8 MiB on. */
+    @ParameterizedTest
+    @CsvSource({"16, 1000, false", "16, 200000, false", "64, 1000, true", "64, 200000, true"})
+    void indexCountsInThePoolAndExistsOnlyIfItFits(long poolMebibytes, int firstReadRowCount, boolean isIndexed) {
+        MemoryContext memory = new MemoryPool(poolMebibytes << 20).openNonBlockingContext();
+        IndexedChanges changes = new IndexedChanges(Map.of(), memory);
+        KeyCondition condition = new KeyCondition.Equal(List.of(1), Set.of(KeyCodec.encode(1L)));
+        int rowCount = 200_000;
+        for (long id = 1; id <= rowCount; id++) {
+            changes.applyChange(new RowChange(KeyCodec.encode(id), null, Row.of(id, id)));
+            for (int readCount = 0; id == firstReadRowCount && readCount < 20; readCount++) {
+                changes.selectCandidates(condition);
+            }
+        }
+
+        assertThat(changes.selectCandidates(condition).size()).isEqualTo(isIndexed ? 1 : rowCount);
+        assertThat(memory.getUsedBytes() > 16 << 20).isEqualTo(isIndexed);
+        changes.dropIndexes();
+        assertThat(memory.getUsedBytes()).isZero();
     }
 
     private static Row createRow(long id, Random random) {
