@@ -27,7 +27,7 @@ public final class Row {
     private static final int MIN_DISCARDED_VALUE_COUNT = 64;
 
     /** Values with a shorter average encoding take several times as much heap as the holders of their row count. */
-    private static final int MIN_KEPT_VALUE_BYTES = 16;
+    private static final int MIN_KEPT_VALUE_BYTES = 32;
 
     private static final int MIN_SEARCHED_TEXT_LENGTH = 4 << 20;
     private static final char MAX_LATIN1_CHARACTER = 0xFF;
@@ -96,6 +96,20 @@ public final class Row {
             }
         }
         return result;
+    }
+
+    /** Makes each array of many small values in this row keep only its encoding, as if it had been decoded from that. */
+    public void compactArrays() {
+        for (Object value : getValues()) {
+            if (value instanceof Row array
+                    && array.values instanceof Object[] elements
+                    && elements.length >= MIN_DISCARDED_VALUE_COUNT
+                    && array.estimateHeapBytes() / elements.length < VALUE_BYTES + MIN_KEPT_VALUE_BYTES) {
+                ENCODED.setRelease(array, array.getEncodedBytes());
+                array.discardableValues = new WeakReference<>(elements);
+                VALUES.setRelease(array, (Object[]) null);
+            }
+        }
     }
 
     /** Returns the encoding, which the caller must not modify. */
@@ -179,7 +193,7 @@ public final class Row {
     private Bytes getEncodedBytes() {
         Bytes result = encoded;
         if (result == null) {
-            result = Bytes.wrap(ValueCodec.encodeRow(Objects.requireNonNull(values)));
+            result = Bytes.wrap(ValueCodec.encodeRow(getValues()));
             ENCODED.setRelease(this, result);
         }
         return result;

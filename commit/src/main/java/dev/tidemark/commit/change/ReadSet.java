@@ -42,21 +42,25 @@ public final class ReadSet {
     public synchronized void add(ReadSpec spec) {
         ReadSpec selection = new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), null);
         if (spec.condition() instanceof KeyCondition.Equal equal) {
-            KeySet keySet = keySets.computeIfAbsent(WorkingSet.removeKeys(selection), shape -> {
-                sizeBytes += estimateBytes(shape);
-                return new KeySet(equal.columns());
-            });
+            ReadSpec shape = WorkingSet.removeKeys(selection);
+            KeySet keySet = keySets.get(shape);
+            if (keySet == null) {
+                keySet = new KeySet(equal.columns());
+                keySets.put(retainSpec(shape), keySet);
+            }
             sizeBytes -= keySet.estimateBytes();
             equal.keys().forEach(keySet::add);
             sizeBytes += keySet.estimateBytes();
-        } else if (otherSpecs.add(selection)) {
-            sizeBytes += estimateBytes(selection);
+        } else if (!otherSpecs.contains(selection)) {
+            otherSpecs.add(retainSpec(selection));
         }
     }
 
-    /** Decoded constants take about twice their encoded size. */
-    private static long estimateBytes(ReadSpec spec) {
-        return SPEC_OVERHEAD_BYTES + 2L * SPEC_CODEC.encode(spec).length;
+    /** Counts {@code spec}, and returns an equal one that takes about twice its encoded size, because its arrays are not decoded. */
+    private ReadSpec retainSpec(ReadSpec spec) {
+        byte[] encoded = SPEC_CODEC.encode(spec);
+        sizeBytes += SPEC_OVERHEAD_BYTES + 2L * encoded.length;
+        return encoded.length > SPEC_OVERHEAD_BYTES ? SPEC_CODEC.decode(encoded) : spec;
     }
 
     /** Returns the heap size of the reads that {@link #add} has added. */

@@ -48,13 +48,18 @@ final class StreamedQueries {
         if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.hasRoomFor(queryBytes)) {
             memory.addBytes(queryBytes);
             plans.add(plan);
-            queries.add(new StreamedQuery(statementCount, plan, context));
+            queries.add(new StreamedQuery(statementCount, plan, removeDecodedParameters(context)));
         } else if (queries.isEmpty()
                 || queries.getLast().hasPlan()
                 || queries.getLast().getStatementIndex() != statementCount) {
             queries.add(new StreamedQuery(statementCount, null, StatementContext.EMPTY));
         }
         return queries.getLast();
+    }
+
+    private static StatementContext removeDecodedParameters(StatementContext context) {
+        return new StatementContext(
+                Row.wrapEncoded(context.parameters().getEncoded()), context.startMicros(), context.seed(), context.settings());
     }
 
     /** Adds a query without a plan that sees no statement, and that only a retraction among {@code reads} invalidates. */

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import dev.tidemark.sql.value.ValueMeter;
 import com.google.common.hash.HashCode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -216,6 +217,11 @@ final class StatementPreparer {
     }
 
     Row decodeParameters(PreparedStatement statement, FrontendMessage.Bind bind) {
+        // One evaluation of the meter holds the memory of an array until it is decoded.
+        return ValueMeter.evaluate(this::parseParameters, statement, bind);
+    }
+
+    private Row parseParameters(PreparedStatement statement, FrontendMessage.Bind bind) {
         List<SqlType> types = statement.getParameterTypes();
         if (bind.parameters().length != types.size()) {
             throw new SqlException(

@@ -24,7 +24,21 @@ final class ArrayText {
     }
 
     static Row parseArray(String text, Function<String, Object> elementParser) {
+        ValueMeter.reserveElements(countSeparators(text), 0);
         return new ArrayText(WHITESPACE.trimFrom(text)).readArray(elementParser);
+    }
+
+    private static int countSeparators(String text) {
+        int separatorCount = 0;
+        boolean isQuoted = false;
+        boolean isEscaped = false;
+        for (int index = 0; index < text.length(); index++) {
+            char character = isEscaped ? ' ' : text.charAt(index);
+            isEscaped = character == '\\';
+            isQuoted ^= character == '"';
+            separatorCount += character == ',' && !isQuoted ? 1 : 0;
+        }
+        return separatorCount;
     }
 
     static String formatArray(Row array, Function<Object, String> elementFormatter) {
