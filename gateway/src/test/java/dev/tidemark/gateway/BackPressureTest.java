@@ -74,6 +74,33 @@ class BackPressureTest extends GatewayFixture {
     }
 
     @Test
+    void removesQueuedStatementsOfDisconnectedClientsUnlessTheyCanCommit() {
+        Gateway small = startSmallGateway(600_000);
+        connectTo(small)
+                .addMessage('Q', formatUpdate(FakeCoordinator.BLOCKING_KEY))
+                .send();
+        waitUntil(() -> coordinator.blockedCount.get() == 1);
+        List<WireClient> waiting = Stream.of(
+                        "SELECT id FROM t WHERE id = 1",
+                        "BEGIN;" + formatInsert(1),
+                        "BEGIN;" + formatInsert(2),
+                        formatInsert(3))
+                .map(sql -> connectTo(small).addMessage('Q', sql).send())
+                .toList();
+        String countQuery = "SELECT count(*) FROM tidemark.statements WHERE phase = 'waiting_for_admission'";
+        waitUntil(() -> client.queryRow(countQuery).equals("4"));
+        waiting.get(2).addMessage('Q', "COMMIT").send();
+        waiting.forEach(WireClient::close);
+        try {
+            waitUntil(() -> client.queryRow(countQuery).equals("2"));
+        } finally {
+            coordinator.unblocked.complete(true);
+        }
+        waitUntil(() -> coordinator.commits.size() == 3);
+        assertThat(coordinator.commits).containsExactlyInAnyOrder("[999]", "[2]", "[3]");
+    }
+
+    @Test
     void timesOutStatementThatWaitsForAdmission() {
         Gateway small = startSmallGateway(600_000);
         WireClient blocked = connectTo(small)

@@ -1,9 +1,9 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.KeyCondition;
 import java.util.Collection;
 import java.util.Comparator;

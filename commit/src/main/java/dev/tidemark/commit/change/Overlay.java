@@ -1,9 +1,9 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -73,7 +73,8 @@ public final class Overlay {
     /** Reverts {@code tables}, which must be the last changes that were applied and not reverted. */
     void revertChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
-            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
+            IndexedChanges changes =
+                    changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
             for (RowChange change : table.changes()) {
                 changes.applyChange(new RowChange(change.key(), change.newRow(), change.oldRow()));
             }
@@ -106,7 +107,9 @@ public final class Overlay {
         long byteCount = 0;
         for (IndexedChanges changes : changesByTable.values()) {
             changes.dropIndexes();
-            byteCount += openCursorCount == 0 ? 0 : (long) MAP_ENTRY_BYTES * changes.getChanges().size();
+            byteCount += openCursorCount == 0
+                    ? 0
+                    : (long) MAP_ENTRY_BYTES * changes.getChanges().size();
         }
         memory.addBytes(byteCount - supersededBytes);
         supersededBytes = byteCount;
@@ -118,8 +121,8 @@ public final class Overlay {
             return this;
         }
         Overlay copy = new Overlay(transactionMemory);
-        changesByTable.forEach(
-                (tableId, changes) -> copy.changesByTable.put(tableId, new IndexedChanges(changes.getChanges(), copy.memory)));
+        changesByTable.forEach((tableId, changes) ->
+                copy.changesByTable.put(tableId, new IndexedChanges(changes.getChanges(), copy.memory)));
         copy.unreadableTableIds.addAll(unreadableTableIds);
         releaseMemory();
         return copy;
@@ -131,7 +134,8 @@ public final class Overlay {
                 additiveChanges.add(table);
                 continue;
             }
-            IndexedChanges changes = changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
+            IndexedChanges changes =
+                    changesByTable.computeIfAbsent(table.tableId(), _ -> new IndexedChanges(Map.of(), memory));
             table.changes().forEach(changes::applyChange);
         }
     }

@@ -1,12 +1,12 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.core.memory.MemoryContext;
 import com.google.common.math.LongMath;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
@@ -98,7 +98,9 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
     public @Nullable DataSource openViewSource(long timestamp) {
         DataSource viewSource = committed.openViewSource(timestamp);
         Overlay ownChanges = timestamp == currentTimestamp ? current : previous;
-        return viewSource == null ? null : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay(MemoryContext.UNTRACKED));
+        return viewSource == null
+                ? null
+                : new OverlaySource(viewSource, catalog, timestamp, ownChanges, new Overlay(MemoryContext.UNTRACKED));
     }
 
     @Override

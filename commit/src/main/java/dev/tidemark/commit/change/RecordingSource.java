@@ -32,7 +32,7 @@ final class RecordingSource implements DataSource {
     private static final int MAX_PREFETCHED_CHANGE_BYTES = 8 << 20;
 
     /** Queries usually share a few small plans. A larger one has large literals, and is likely to be its query's own. */
-    private static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
+    static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
 
     private final DataSource remote;
     private final Supplier<Catalog> catalog;

@@ -41,12 +41,15 @@ final class StreamedQueries {
             limitReads(queries.getLast());
         }
         long queryBytes = QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
+        long heapBytes = queryBytes;
         if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && !plans.contains(plan)) {
-            queryBytes += plan.getEncoded().getLength();
+            int planBytes = plan.getEncoded().getLength();
+            queryBytes += planBytes;
+            heapBytes += planBytes > RecordingSource.MAX_UNCOUNTED_PLAN_BYTES ? plan.getHeapBytes() : planBytes;
         }
         retainedBytes += queryBytes;
-        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.hasRoomFor(queryBytes)) {
-            memory.addBytes(queryBytes);
+        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.mayRetain(heapBytes)) {
+            memory.addBytes(heapBytes);
             plans.add(plan);
             queries.add(new StreamedQuery(statementCount, plan, removeDecodedParameters(context)));
         } else if (queries.isEmpty()
@@ -59,7 +62,10 @@ final class StreamedQueries {
 
     private static StatementContext removeDecodedParameters(StatementContext context) {
         return new StatementContext(
-                Row.wrapEncoded(context.parameters().getEncoded()), context.startMicros(), context.seed(), context.settings());
+                Row.wrapEncoded(context.parameters().getEncoded()),
+                context.startMicros(),
+                context.seed(),
+                context.settings());
     }
 
     /** Adds a query without a plan that sees no statement, and that only a retraction among {@code reads} invalidates. */
@@ -73,7 +79,7 @@ final class StreamedQueries {
     /** Counts the reads of {@code query}, and widens them if there is no room for more. */
     private void limitReads(StreamedQuery query) {
         long growthBytes = query.takeReadGrowthBytes();
-        if (readBytes + growthBytes > MAX_READ_BYTES || (growthBytes > 0 && !memory.hasRoomFor(growthBytes))) {
+        if (readBytes + growthBytes > MAX_READ_BYTES || (growthBytes > 0 && !memory.mayRetain(growthBytes))) {
             query.getReads().widenToTables();
             growthBytes += query.takeReadGrowthBytes();
         }

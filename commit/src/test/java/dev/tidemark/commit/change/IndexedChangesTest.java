@@ -1,14 +1,13 @@
 package dev.tidemark.commit.change;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tidemark.core.memory.MemoryPool;
-import dev.tidemark.core.memory.MemoryContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexedChangesTest {

@@ -144,6 +144,11 @@ public final class MemoryContext implements AutoCloseable {
         return client == null || client.hasRoomFor(getPoolRoot().getUsedBytes(), byteCount);
     }
 
+    /** As {@link #hasRoomFor}, for bytes that the work would keep while its client is idle. */
+    public boolean mayRetain(long byteCount) {
+        return client == null || client.mayRetain(getPoolRoot().getUsedBytes(), byteCount);
+    }
+
     /** Throws 53000 unless this work may keep its memory for as long as its client is idle. Only its own thread may call it. */
     public void checkRetention() {
         if (client != null) {
@@ -165,6 +170,22 @@ public final class MemoryContext implements AutoCloseable {
         } finally {
             owner.endStall(retainedBytes);
         }
+    }
+
+    /** A period in which a context cannot release its memory, so that waiters that need it do not block the others. */
+    public interface Suspension extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Begins a wait of this work for its client. */
+    public Suspension suspendForClient() {
+        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), false);
+    }
+
+    /** Begins a wait of this work for other work. */
+    public Suspension suspendInQueue() {
+        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), true);
     }
 
     /** Ends the position in the queue and the claims of the work so far, in a root context that outlives it. Only its own thread may call it. */

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -66,6 +67,15 @@ public final class MemoryPool {
     /** The part of {@link #idleBytes} whose work ends if it blocks a waiter. */
     private final AtomicLong stalledBytes = new AtomicLong();
 
+    /** What large contexts hold beyond {@link #idleBytes} while they wait for their clients. */
+    private final AtomicLong inactiveBytes = new AtomicLong();
+
+    /** What large contexts hold while their sessions wait for a permit, or for memory in another context. */
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    /** The one client whose idle memory does not count in {@link #getMaxIdleBytes}, because it takes most of that alone. */
+    private final AtomicReference<@Nullable Client> largeIdleClient = new AtomicReference<>();
+
     /** The sum of {@link Waiter#evictableBytes}. */
     private final AtomicLong waitingBytes = new AtomicLong();
 
@@ -98,13 +108,23 @@ public final class MemoryPool {
 
     /** Returns a root context whose waits end with the current {@code cancellation}, or once no waiter has advanced for {@code maxWaitMillis}. */
     public MemoryContext openContext(Supplier<Cancellation> cancellation, long maxWaitMillis) {
-        return openContext(cancellation, maxWaitMillis, () -> {});
+        return openContext(cancellation, maxWaitMillis, () -> {}, MemoryContext.UNTRACKED);
     }
 
-    /** As {@link #openContext(Supplier, long)}. {@code waitListener} runs before each wait, on the waiting thread. */
-    public MemoryContext openContext(Supplier<Cancellation> cancellation, long maxWaitMillis, Runnable waitListener) {
+    /**
+     * As {@link #openContext(Supplier, long)}.
+     *
+     * @param waitListener runs before each wait, on the waiting thread
+     * @param sessionMemory another root context, which cannot be released while this one waits
+     */
+    public MemoryContext openContext(
+            Supplier<Cancellation> cancellation,
+            long maxWaitMillis,
+            Runnable waitListener,
+            MemoryContext sessionMemory) {
         return new MemoryContext(
-                null, new Client(cancellation, TimeUnit.MILLISECONDS.toNanos(maxWaitMillis), waitListener));
+                null,
+                new Client(cancellation, TimeUnit.MILLISECONDS.toNanos(maxWaitMillis), waitListener, sessionMemory));
     }
 
     /** Returns a root context for a shared thread. It passes the waiters, which may depend on its work, or is refused at once. */
@@ -140,7 +160,12 @@ public final class MemoryPool {
 
     /** Returns what large contexts could hold if all running ones ended. */
     private long getAttainableBytes() {
-        return getGrowthLimitBytes() - idleBytes.get() - guaranteedBytes.get() - smallBytes.get();
+        return getGrowthLimitBytes()
+                - idleBytes.get()
+                - inactiveBytes.get()
+                - queuedBytes.get()
+                - guaranteedBytes.get()
+                - smallBytes.get();
     }
 
     /** Returns the usage up to which large contexts grow. It leaves free what small contexts do not use of their share. */
@@ -273,6 +298,8 @@ public final class MemoryPool {
         private final Supplier<Cancellation> cancellation;
         private final long maxWaitNanos;
         private final Runnable waitListener;
+        private final MemoryContext sessionMemory;
+        private final AtomicBoolean suspended = new AtomicBoolean();
 
         /** The recent results of {@link MemoryContext#acquireHeadroom}. */
         private final Queue<MemoryContext> headrooms = new ConcurrentLinkedQueue<>();
@@ -291,7 +318,12 @@ public final class MemoryPool {
         /** The part of {@link #idleBytes} that is this client's. Only the thread of its work changes it. */
         private volatile long retainedBytes;
 
-        private Client(Supplier<Cancellation> cancellation, long maxWaitNanos, Runnable waitListener) {
+        private Client(
+                Supplier<Cancellation> cancellation,
+                long maxWaitNanos,
+                Runnable waitListener,
+                MemoryContext sessionMemory) {
+            this.sessionMemory = sessionMemory;
             this.cancellation = cancellation;
             this.maxWaitNanos = maxWaitNanos;
             this.waitListener = waitListener;
@@ -319,6 +351,12 @@ public final class MemoryPool {
                     || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : getScarceBytes());
         }
 
+        boolean mayRetain(long heldBytes, long byteCount) {
+            long otherBytes = idleBytes.get() + inactiveBytes.get() - retainedBytes;
+            return isSmallWithRoom(heldBytes, byteCount)
+                    || (hasRoomFor(heldBytes, byteCount) && otherBytes <= getMaxIdleBytes());
+        }
+
         /** Returns the size up to which a context may take memory that it can do without. */
         long getSpareLimitBytes() {
             return largeLimitBytes / 3 * 2;
@@ -344,12 +382,30 @@ public final class MemoryPool {
             if (ownBytes > retainedBytes) {
                 long otherBytes = idleBytes.get() - retainedBytes;
                 long limitBytes = ownBytes > SMALL_BYTES ? getMaxIdleBytes() : overloadBytes;
+                long largestBytes = largeIdleClient.get() instanceof Client large ? large.retainedBytes : 0;
                 // One large transaction may exceed the limit, unless the others hold much.
-                if (otherBytes + ownBytes > limitBytes && otherBytes > getMaxIdleBytes() / 2) {
+                if (otherBytes + ownBytes > limitBytes
+                        && otherBytes + ownBytes - Math.max(ownBytes, largestBytes) > getMaxIdleBytes() / 2) {
                     throw createRefusal("Open transactions and unread results hold their whole share.");
+                }
+                if (ownBytes > Math.max(largestBytes, getMaxIdleBytes() / 2)) {
+                    largeIdleClient.set(this);
                 }
             }
             setRetainedBytes(ownBytes);
+        }
+
+        MemoryContext.Suspension suspendWork(long heldBytes, boolean isQueued) {
+            AtomicLong totalBytes = isQueued ? queuedBytes : inactiveBytes;
+            long byteCount = roundToGranule(heldBytes) - retainedBytes;
+            if (roundToGranule(heldBytes) <= SMALL_BYTES || byteCount <= 0 || suspended.getAndSet(true)) {
+                return () -> {};
+            }
+            totalBytes.addAndGet(byteCount);
+            return () -> {
+                totalBytes.addAndGet(-byteCount);
+                suspended.set(false);
+            };
         }
 
         /** Returns whether the work must end. Its bytes then stop counting as idle, so that no more work ends than is necessary. */
@@ -394,6 +450,9 @@ public final class MemoryPool {
             if (byteCount != retainedBytes) {
                 idleBytes.addAndGet(byteCount - retainedBytes);
                 retainedBytes = byteCount;
+                if (byteCount == 0) {
+                    largeIdleClient.compareAndSet(this, null);
+                }
             }
         }
 
@@ -462,7 +521,7 @@ public final class MemoryPool {
                     waitingBytes.addAndGet(waiter.evictableBytes) > capacityBytes / 2 && waiter.evictableBytes > 0;
             isQueueFull |= waiterCount.incrementAndGet() > capacityBytes / (4 * GUARANTEED_BYTES);
             waiters.add(waiter);
-            try {
+            try (MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
                 awaitGrant(waiter, context, isNewcomer && isQueueFull);
                 lastGrantNanos = System.nanoTime();
             } finally {
@@ -495,10 +554,13 @@ public final class MemoryPool {
                     return;
                 }
                 long roomBytes = waiter.getRoomBytes(getAttainableBytes());
-                if (roomBytes >= 0 || waiter.heldBytes + waiter.pendingBytes <= SMALL_BYTES) {
+                long otherQueuedBytes = Math.max(0, queuedBytes.get() - sessionMemory.getUsedBytes());
+                boolean isSmall = waiter.heldBytes + waiter.pendingBytes <= SMALL_BYTES;
+                if (roomBytes + otherQueuedBytes >= 0 || isSmall) {
                     // Grants to others are no progress for a waiter that does not fit beside idle work.
                     progressNanos += Math.max(0, lastGrantNanos - progressNanos);
-                } else if (roomBytes + stalledBytes.get() >= 0) {
+                }
+                if (roomBytes < 0 && !isSmall && roomBytes + stalledBytes.get() >= 0) {
                     blockedWaiter.set(waiter);
                 } else {
                     blockedWaiter.compareAndSet(waiter, null);

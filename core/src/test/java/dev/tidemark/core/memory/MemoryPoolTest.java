@@ -61,6 +61,8 @@ class MemoryPoolTest {
         first.addBytes(40 * MEBIBYTE);
         first.checkRetention();
         MemoryContext second = openContext(0);
+        second.reserveBytes(8 * MEBIBYTE);
+        second.checkRetention();
         second.reserveBytes(MEBIBYTE);
         assertFails(SqlState.INSUFFICIENT_RESOURCES, second::checkRetention);
         first.close();
@@ -84,6 +86,30 @@ class MemoryPoolTest {
         assertThat(huge).isNotDone();
         idle.close();
         huge.join();
+    }
+
+    /** The first waiter fits only once the second one has run and released the input of its session. */
+    @Test
+    void waiterDoesNotBlockTheSessionWhoseInputItNeeds() {
+        MemoryContext input = openContext(0);
+        input.addBytes(40 * MEBIBYTE);
+        CompletableFuture<?> first = startWaiter(openContext(LONG_WAIT_MILLIS), 30 * MEBIBYTE);
+        try (input;
+                MemoryContext second = pool.openContext(Cancellation::new, LONG_WAIT_MILLIS, () -> {}, input)) {
+            second.acquireBytes(10 * MEBIBYTE);
+        }
+        assertThat(first).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void idleSessionsRetainOptionalMemoryOnlyWithinTheirShare() {
+        MemoryContext idle = openContext(0);
+        idle.addBytes(17 * MEBIBYTE);
+        try (MemoryContext.Suspension _ = idle.suspendForClient()) {
+            assertThat(openContext(0).mayRetain(MEBIBYTE)).isFalse();
+            assertThat(openContext(0).mayRetain(MemoryPool.SMALL_BYTES)).isTrue();
+        }
+        assertThat(openContext(0).mayRetain(MEBIBYTE)).isTrue();
     }
 
     private CompletableFuture<?> startWaiter(MemoryContext context, long byteCount) {

@@ -63,6 +63,11 @@ public final class CapacityPool {
         return !waiters.isEmpty();
     }
 
+    /** Takes {@code count} units if that needs no wait. */
+    boolean tryAcquire(int count) {
+        return waiters.isEmpty() && permits.tryAcquire(count);
+    }
+
     /** Blocks until {@code count} units are free, or throws 53000 after the maximum wait. */
     public void acquire(int count, Cancellation cancellation) {
         if (count > capacity) {
@@ -70,7 +75,7 @@ public final class CapacityPool {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the request needs %d %s, but the gateway's limit is %d".formatted(count, resourceName, capacity));
         }
-        if (!(waiters.isEmpty() && permits.tryAcquire(count)) && !waitForUnits(count, cancellation)) {
+        if (!tryAcquire(count) && !waitForUnits(count, cancellation)) {
             refusals.increment();
             throw SqlError.of(
                             SqlState.INSUFFICIENT_RESOURCES,

@@ -21,6 +21,9 @@ public final class WorkAccount implements AutoCloseable {
     private final MemoryPool memoryPool;
     private final Supplier<Cancellation> cancellation;
     private final MemoryContext memory;
+    private final MemoryContext resultMemory;
+    private final MemoryContext sessionMemory;
+    private final Runnable waitListener;
 
     /** The pools of the permits that may be held while the client reads or sends, once for each permit. */
     private final List<CapacityPool> streamingPools = new ArrayList<>(0);
@@ -28,21 +31,34 @@ public final class WorkAccount implements AutoCloseable {
     /** The pool for small statements whose permit the running call holds. A helper thread that waits for memory clears it too. */
     private final AtomicReference<@Nullable CapacityPool> smallStatementPool = new AtomicReference<>();
 
-    public WorkAccount(Admission admission, Supplier<Cancellation> cancellation) {
+    /** {@code waitListener} runs before each wait for a permit or for memory. */
+    public WorkAccount(
+            Admission admission,
+            Supplier<Cancellation> cancellation,
+            MemoryContext sessionMemory,
+            Runnable waitListener) {
+        this.sessionMemory = sessionMemory;
+        this.waitListener = waitListener;
         this.cancellation = cancellation;
         memoryPool = admission.memory();
         memory = admission
                 .memory()
-                .openContext(cancellation, admission.getLargeWorkWaitMillis(), this::releaseSmallStatementPermit);
+                .openContext(cancellation, admission.getLargeWorkWaitMillis(), this::prepareMemoryWait, sessionMemory);
+        resultMemory = memory.createChild();
     }
 
     public MemoryContext getMemory() {
         return memory;
     }
 
+    /** Returns the context of the rows that are computed and that the client has not fetched. */
+    public MemoryContext getResultMemory() {
+        return resultMemory;
+    }
+
     /** Runs {@code call} with a permit of {@code pool}. A call that must wait for memory returns a permit for small statements first. */
     public <T> T runAdmitted(CapacityPool pool, Supplier<T> call) {
-        pool.acquire(1, cancellation.get());
+        acquirePermit(pool);
         if (pool.isForSmallStatements()) {
             smallStatementPool.set(pool);
         } else {
@@ -65,7 +81,7 @@ public final class WorkAccount implements AutoCloseable {
 
     /** Acquires a permit that is held while the client reads, and returns the action that releases it. */
     public Runnable acquireStreamingPermit(CapacityPool pool) {
-        pool.acquire(1, cancellation.get());
+        acquirePermit(pool);
         streamingPools.add(pool);
         return () -> {
             streamingPools.remove(pool);
@@ -73,8 +89,8 @@ public final class WorkAccount implements AutoCloseable {
         };
     }
 
-    public boolean hasStreamingPermit() {
-        return !streamingPools.isEmpty();
+    public boolean hasOpenLargeResult() {
+        return !streamingPools.isEmpty() || resultMemory.getUsedBytes() > MemoryPool.SMALL_BYTES;
     }
 
     /** Returns whether another session waits for a permit of a kind that this one holds while it waits for its client. */
@@ -90,6 +106,21 @@ public final class WorkAccount implements AutoCloseable {
             }
             return call.get();
         }
+    }
+
+    private void acquirePermit(CapacityPool pool) {
+        if (!pool.tryAcquire(1)) {
+            waitListener.run();
+            try (MemoryContext.Suspension _ = memory.suspendInQueue();
+                    MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
+                pool.acquire(1, cancellation.get());
+            }
+        }
+    }
+
+    private void prepareMemoryWait() {
+        releaseSmallStatementPermit();
+        waitListener.run();
     }
 
     private void releaseSmallStatementPermit() {

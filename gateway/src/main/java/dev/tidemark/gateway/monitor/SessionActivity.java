@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ public final class SessionActivity {
     private volatile long statementStartMicros;
     private final Cancellation cancellation = new Cancellation();
     private volatile @Nullable SqlError terminationReason;
+    private volatile boolean runsQuery;
+
+    /** The length of the input that is known to end inside the open block, or -1. */
+    private volatile long uncommittedInputBytes = -1;
+
     private @Nullable Timeout timeout;
 
     /** The sequences of the session's transactions that ended with 40003 and may still commit. For the session's thread only. */
@@ -81,12 +87,30 @@ public final class SessionActivity {
         this.secretKey = secretKey;
         this.connection = connection;
         this.timer = timer;
-        connection.addCloseListener(() -> {
-            // A write that has arrived runs to its end, but nobody can receive a query's rows.
-            if (phase == Phase.READING || phase == Phase.SENDING) {
-                cancellation.cancel(CLIENT_DISCONNECTED);
-            }
-        });
+        connection.addCloseListener(this::cancelIfAbandoned);
+    }
+
+    /** Cancels the statement of a client that has disconnected, unless it is a write that can still commit. */
+    public void cancelIfAbandoned() {
+        if (connection.isDisconnected()
+                && (runsQuery || phase == Phase.SENDING || connection.getReceivedBytes() == uncommittedInputBytes)) {
+            cancellation.cancel(CLIENT_DISCONNECTED);
+        }
+    }
+
+    /** Runs {@code query}, which has no effect but its rows, so that a disconnect cancels it. */
+    public <T> T runQuery(Supplier<T> query) {
+        runsQuery = true;
+        try {
+            return query.get();
+        } finally {
+            runsQuery = false;
+        }
+    }
+
+    /** Notes that the pipeline leaves its block open, and that the session has taken no later input. */
+    public void markCommitNotReceived() {
+        uncommittedInputBytes = connection.getTakenBytes();
     }
 
     public static long getNowMicros() {

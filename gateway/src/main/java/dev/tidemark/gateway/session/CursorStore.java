@@ -4,6 +4,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.sort.SpillQueue;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -27,6 +28,7 @@ final class CursorStore {
     private static final int CURSOR_BYTES = 128 << 10;
 
     private final MemoryAccount memory;
+    private final MemoryContext resultMemory;
     private final Map<String, Cursor> cursors = new HashMap<>();
 
     private static final class Cursor {
@@ -46,7 +48,8 @@ final class CursorStore {
         }
     }
 
-    CursorStore(MemoryAccount memory) {
+    CursorStore(MemoryAccount memory, MemoryContext resultMemory) {
+        this.resultMemory = resultMemory;
         this.memory = memory;
     }
 
@@ -85,8 +88,7 @@ final class CursorStore {
     }
 
     private void putCursor(Action.Declare declaration, long savepointNumber, UpdateCursor rows) {
-        cursors.put(
-                declaration.name(), new Cursor(declaration, savepointNumber, new RowStream(rows, memory.getContext())));
+        cursors.put(declaration.name(), new Cursor(declaration, savepointNumber, new RowStream(rows, resultMemory)));
     }
 
     List<ResultColumn> getColumns(String name) {

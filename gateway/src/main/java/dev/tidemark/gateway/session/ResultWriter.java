@@ -41,11 +41,13 @@ final class ResultWriter {
     private final OutputBuffer output;
     private final SessionActivity activity;
     private final MemoryContext memory;
+    private final MemoryContext resultMemory;
     private final Executor encoders;
 
     ResultWriter(SessionResources resources) {
         this.writer = resources.writer();
         this.memory = resources.work().getMemory();
+        this.resultMemory = resources.work().getResultMemory();
         this.encoders = resources.coordinator().getResources().executors().compute();
         this.output = writer.getOutput();
         this.activity = resources.activity();
@@ -97,7 +99,7 @@ final class ResultWriter {
             sendDescription(portal);
             sendPage(
                     portal,
-                    new Portal.SuspendedResult(new RowStream(result.rows(), memory), result.rowCount()),
+                    new Portal.SuspendedResult(new RowStream(result.rows(), resultMemory), result.rowCount()),
                     maxRowCount,
                     zone);
         }
@@ -123,7 +125,7 @@ final class ResultWriter {
     }
 
     void sendCopyOut(Portal portal, StatementResult result, ZoneId zone) {
-        try (RowStream rows = new RowStream(result.rows(), memory)) {
+        try (RowStream rows = new RowStream(result.rows(), resultMemory)) {
             Action.CopyOut copy = (Action.CopyOut) portal.getPlan().getAction();
             Supplier<CopyWriter> formats = () -> CopyWriter.create(
                     copy.options(),

@@ -77,7 +77,7 @@ final class Session implements AutoCloseable {
                 services.metrics(),
                 (name, arguments) -> access.readSystemRelation(name, arguments, settings));
         this.machine = new TransactionMachine(resources);
-        this.store = new StatementStore(memory, machine);
+        this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.splitRequests = new SplitRequestGuard(resources, reader, isDirectPgJdbc);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store, splitRequests);
     }
@@ -176,6 +176,9 @@ final class Session implements AutoCloseable {
 
     private void endPipeline() {
         if (!skippingToSync) {
+            if (machine.isInTransactionBlock() && !reader.hasInput()) {
+                activity.markCommitNotReceived();
+            }
             machine.endStatements();
             if (!machine.isInTransactionBlock()) {
                 settings.checkLocalRequestIdUsed();

@@ -37,8 +37,13 @@ record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageR
     @Override
     public void awaitInput(LongPredicate isReceivedWithin) {
         boolean isInRequest = !activity.getPhase().isIdle() || reader.isReceivingLargeMessage();
-        boolean mayBlockOthers = isInRequest || work.hasStreamingPermit();
-        if (!isReceivedWithin.test(mayBlockOthers ? STALL_TIMEOUT_MILLIS : FrontendConnection.NO_TIMEOUT)) {
+        boolean mayBlockOthers = isInRequest || work.hasOpenLargeResult();
+        boolean isReceived;
+        try (MemoryContext.Suspension _ = work.getMemory().suspendForClient();
+                MemoryContext.Suspension _ = inputMemory.suspendForClient()) {
+            isReceived = isReceivedWithin.test(mayBlockOthers ? STALL_TIMEOUT_MILLIS : FrontendConnection.NO_TIMEOUT);
+        }
+        if (!isReceived) {
             waitWhileStalled(isReceivedWithin, isInRequest ? "continued its request" : "fetched from its open cursor");
             activity.checkNotTerminated();
         }

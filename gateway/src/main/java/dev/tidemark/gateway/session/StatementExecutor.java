@@ -146,8 +146,10 @@ final class StatementExecutor {
         switch (compiled.getAction()) {
             case Action.Query query -> {
                 if (compiled.localQuery() instanceof LocalQuery local) {
-                    Row row = local.evaluateRow(
-                            context, (index, current) -> applySettingChange(portal, compiled, index, current));
+                    Row row = resources
+                            .activity()
+                            .runQuery(() -> local.evaluateRow(
+                                    context, (index, current) -> applySettingChange(portal, compiled, index, current)));
                     results.sendRows(portal, List.of(row), maxRowCount, getZone());
                 } else {
                     applySettingChanges(portal, compiled, query.plan().outputWidth(), context);
@@ -319,8 +321,11 @@ final class StatementExecutor {
                 subscribe.progress(),
                 evaluateTimestamp(subscribe.asOf(), context),
                 evaluateTimestamp(subscribe.upTo(), context));
-        Runnable releasePermit =
-                resources.work().acquireStreamingPermit(resources.admission().streams());
+        Runnable releasePermit = resources
+                .activity()
+                .runQuery(() -> resources
+                        .work()
+                        .acquireStreamingPermit(resources.admission().streams()));
         try {
             UpdateCursor rows = access.guardSubscription(Subscription.open(
                     resources.coordinator(), resources.activity().getCancellation(), request));

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.session;
 
-import dev.tidemark.sql.value.ValueMeter;
 import com.google.common.hash.HashCode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -24,6 +23,7 @@ import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.TypeNames;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ValueMeter;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.transaction.TransactionMachine;
 import java.util.HashMap;
@@ -21,10 +22,10 @@ final class StatementStore {
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
 
-    StatementStore(MemoryAccount memory, TransactionMachine machine) {
+    StatementStore(MemoryAccount memory, MemoryContext resultMemory, TransactionMachine machine) {
         this.memory = memory;
         this.machine = machine;
-        this.cursors = new CursorStore(memory);
+        this.cursors = new CursorStore(memory, resultMemory);
     }
 
     CursorStore getCursors() {

@@ -111,7 +111,7 @@ final class OpenTransaction {
     /** Records an error of {@code read} that comes from {@code planner}, which may have succeeded at Bind with an older catalog. */
     private <T> T runPlannedRead(Function<Catalog, ?> planner, Supplier<T> read) {
         try {
-            return read.get();
+            return resources.activity().runQuery(read);
         } catch (SqlException e) {
             e.throwIfAbort();
             if (!singleQuery

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
@@ -32,7 +33,7 @@ final class ReadAheadCursor implements UpdateCursor {
 
     /** Takes ownership of {@code rows}, and returns a cursor over the same rows. */
     static UpdateCursor open(UpdateCursor rows, CapacityPool largeResults, WorkAccount work) {
-        MemoryContext memory = work.getMemory().createChild();
+        MemoryContext memory = work.getResultMemory().createChild();
         Queue<List<Update>> batches = new ArrayDeque<>(1);
         try {
             long sizeBytes = 0;
@@ -42,11 +43,13 @@ final class ReadAheadCursor implements UpdateCursor {
                 List<Update> batch = rows.next();
                 if (batch == null) {
                     rows.close();
-                    memory.close();
-                    return UpdateCursor.of(
-                            batches.size() == 1
-                                    ? batches.remove()
-                                    : batches.stream().flatMap(List::stream).toList());
+                    if (batches.size() > 1) {
+                        List<Update> allRows =
+                                batches.stream().flatMap(List::stream).toList();
+                        batches.clear();
+                        batches.add(allRows);
+                    }
+                    return new ReadAheadCursor(batches, Cursors.EMPTY, () -> {}, memory);
                 }
                 if (!batch.isEmpty()) {
                     // A cursor may reuse its list for the next batch.
@@ -67,11 +70,11 @@ final class ReadAheadCursor implements UpdateCursor {
 
     @Override
     public @Nullable List<Update> next() {
-        if (batches.isEmpty()) {
+        if (batches.size() <= 1) {
+            // The caller counts the batch that it holds.
             memory.close();
-            return rest.next();
         }
-        return batches.remove();
+        return batches.isEmpty() ? rest.next() : batches.remove();
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import javax.net.ssl.SSLEngine;
@@ -53,6 +54,8 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     private final List<byte[]> receivedChunks = new ArrayList<>(1);
 
     private final AtomicInteger queuedBytes = new AtomicInteger();
+    private final AtomicLong receivedBytes = new AtomicLong();
+    private long takenBytes;
     private volatile @Nullable Thread waitingThread;
     private volatile boolean closed;
     private volatile boolean readingSuspended;
@@ -84,6 +87,7 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         byte[] chunk = ByteBufUtil.getBytes(buffer);
         buffer.release();
         queuedBytes.addAndGet(chunk.length);
+        receivedBytes.addAndGet(chunk.length);
         memory.addBytes(chunk.length);
         updateAutoRead();
         receivedChunks.add(chunk);
@@ -132,6 +136,7 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
         byte[] chunk = chunks.poll();
         if (chunk != null) {
             queuedBytes.addAndGet(-chunk.length);
+            takenBytes += chunk.length;
             memory.addBytes(-chunk.length);
             if (readingSuspended) {
                 channel.eventLoop().execute(this::updateAutoRead);
@@ -220,6 +225,20 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    /** Returns whether the channel has closed, which precedes {@link #isClosed}. */
+    public boolean isDisconnected() {
+        return !channel.isOpen();
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes.get();
+    }
+
+    /** Returns how many of the received bytes the session has taken. For its thread only. */
+    public long getTakenBytes() {
+        return takenBytes;
     }
 
     /** Runs {@code listener} on the event loop when the connection has closed. */

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.primitives.Ints;
 import dev.tidemark.gateway.WireClient;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +95,75 @@ class MemoryBoundsTest extends SingleNodeFixture {
                     SELECT letters FROM (SELECT * FROM words LIMIT 1000) a ORDER BY letters[id], id LIMIT 160) b
                 WHERE letters[1] = 'x'""";
         assertThat(readLong(connection, sql)).isEqualTo(160);
+    }
+
+    /** The decoded arrays of each kind of statement exceed the heap, although their messages have 26 MB. */
+    @Test
+    void transactionsDoNotKeepTheirDecodedArrays() throws Exception {
+        executeAll(
+                connection, "CREATE TABLE words (id int PRIMARY KEY, word text)", "INSERT INTO words VALUES (1, 'y')");
+        String letters = "x,".repeat(100_000);
+        for (String sql : List.of(
+                "SELECT word = ANY(?::text[]) FROM words WHERE id = 1",
+                "SELECT id FROM words WHERE word = ANY(string_to_array(?, ','))",
+                "UPDATE words SET word = (?::text[])[id] WHERE id = 1")) {
+            List<Connection> sessions = openConnections(12);
+            for (Connection session : sessions) {
+                executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN");
+                try (PreparedStatement statement = session.prepareStatement(sql)) {
+                    for (int index = 0; index < 11; index++) {
+                        statement.setObject(1, "{" + letters + index + "}", Types.OTHER);
+                        statement.execute();
+                    }
+                }
+            }
+            for (Connection session : sessions) {
+                assertThat(executeForOutcome(session, "ROLLBACK")).as(sql).isEqualTo(SUCCESS);
+            }
+        }
+    }
+
+    @Test
+    void arrayParameterCountsBeforeItIsParsed() {
+        try (WireClient client = WireClient.connect(cluster.getSqlPort(1))) {
+            client.addParse("", "SELECT cardinality($1::text[])").addBind("", "", "{" + "x,".repeat(20_000_000) + "x}");
+            assertThat(client.sync()).contains("E(53200)");
+        }
+    }
+
+    /** Each result is read completely when its cursor is declared, and together they exceed the pool. */
+    @Test
+    void idleCursorsOfCompleteResultsYieldToOtherStatements() throws Exception {
+        String declaration = "DECLARE wide CURSOR FOR SELECT repeat(n::text, 40000000) FROM generate_series(1, 1) n";
+        List<Connection> sessions = openConnections(7);
+        executeAll(sessions.removeFirst(), "BEGIN", declaration);
+        assertThat(readUsedMemoryBytes()).isGreaterThan(40_000_000);
+        for (Connection session : sessions) {
+            assertThat(executeForOutcome(session, "BEGIN", declaration, "FETCH 1 FROM wide"))
+                    .isEqualTo(SUCCESS);
+        }
+    }
+
+    /** Each cursor keeps the transaction's changes as they were when it was declared. */
+    @Test
+    void changesThatOnlyCursorsKeepAreCounted() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE items (id int PRIMARY KEY)",
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "INSERT INTO items SELECT generate_series(1, 5000)",
+                "BEGIN",
+                "INSERT INTO drafts SELECT generate_series(1, 100000)");
+        double startBytes = readUsedMemoryBytes();
+        for (int index = 1; index <= 10; index++) {
+            executeAll(
+                    connection,
+                    "DECLARE c%d CURSOR FOR SELECT id FROM items".formatted(index),
+                    "INSERT INTO drafts VALUES (-%d)".formatted(index));
+        }
+        assertThat(readUsedMemoryBytes() - startBytes).isGreaterThan(50 << 20);
+        executeAll(connection, "CLOSE ALL");
+        assertThat(readUsedMemoryBytes() - startBytes).isLessThan(5 << 20);
     }
 
     /** A driver parses a text without a name before it prepares it, and both statements share one plan. */
