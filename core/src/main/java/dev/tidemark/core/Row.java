@@ -98,18 +98,23 @@ public final class Row {
         return result;
     }
 
-    /** Makes each array of many small values in this row keep only its encoding, as if it had been decoded from that. */
-    public void compactArrays() {
+    /** Makes each array of many small values in this row keep only its encoding, as if it had been decoded from that. Returns the size to count for the row. */
+    public long compactArrays() {
+        long byteCount = OBJECT_BYTES;
         for (Object value : getValues()) {
+            long valueBytes = estimateValueBytes(value);
             if (value instanceof Row array
                     && array.values instanceof Object[] elements
                     && elements.length >= MIN_DISCARDED_VALUE_COUNT
-                    && array.estimateHeapBytes() / elements.length < VALUE_BYTES + MIN_KEPT_VALUE_BYTES) {
+                    && valueBytes / elements.length < VALUE_BYTES + MIN_KEPT_VALUE_BYTES) {
                 ENCODED.setRelease(array, array.getEncodedBytes());
                 array.discardableValues = new WeakReference<>(elements);
                 VALUES.setRelease(array, (Object[]) null);
+                valueBytes = Math.min(valueBytes, 4L * array.getEncoded().length);
             }
+            byteCount += valueBytes;
         }
+        return byteCount;
     }
 
     /** Returns the encoding, which the caller must not modify. */

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;

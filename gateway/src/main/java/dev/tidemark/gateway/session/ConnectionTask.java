@@ -36,7 +36,11 @@ public final class ConnectionTask implements Runnable {
                             connection, services.coordinator().getOutcomes().getKnownTimestamp());
             Handshake handshake = new Handshake(services, reader, writer, activity);
             SessionSettings settings = handshake.run();
-            try (WorkAccount work = new WorkAccount(services.admission(), activity::getCancellation, memory.getContext(), activity::cancelIfAbandoned);
+            try (WorkAccount work = new WorkAccount(
+                            services.admission(),
+                            activity::getCancellation,
+                            memory.getContext(),
+                            activity::cancelIfAbandoned);
                     Session session = new Session(
                             services, reader, writer, memory, work, activity, settings, handshake.isPgJdbc())) {
                 connection.setOutputWaiter(new StalledClientPolicy(work, memory.getContext(), reader, activity));

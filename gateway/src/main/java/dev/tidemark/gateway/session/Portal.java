@@ -62,8 +62,6 @@ final class Portal {
     Portal(PreparedStatement statement, Row parameters, Formats resultFormats, int inputBytes) {
         this.statement = statement;
         this.parameters = Objects.requireNonNullElse(statement.getLiteralValues(), parameters);
-        // A transaction keeps the parameters of its statements until it ends.
-        this.parameters.compactArrays();
         this.resultFormats = resultFormats;
         this.inputBytes = inputBytes;
         this.compiled = checkFormats(statement.getLastPlan());

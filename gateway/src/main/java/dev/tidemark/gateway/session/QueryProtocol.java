@@ -170,7 +170,7 @@ final class QueryProtocol {
     /** The portal of an SQL EXECUTE is that of the statement that it names. */
     private Portal createPortal(PreparedStatement statement, Row parameters, Formats formats, int inputBytes) {
         if (!(statement.getLastPlan().parsed().node() instanceof SessionCommand.Execute execute)) {
-            return new Portal(resolveFetch(statement), parameters, formats, measureInput(parameters, inputBytes));
+            return new Portal(resolveFetch(statement), parameters, formats, compactInput(parameters, inputBytes));
         }
         PreparedStatement named = resolveExecute(statement);
         preparer.revalidatePlan(named);
@@ -186,12 +186,12 @@ final class QueryProtocol {
                         resources.coordinator().getCatalog()),
                 SqlType.RECORD));
         Row values = (Row) Objects.requireNonNull(arguments.evaluate(Row.EMPTY, context));
-        return new Portal(named, values, formats, measureInput(values, inputBytes + statement.getRetainedBytes()));
+        return new Portal(named, values, formats, compactInput(values, inputBytes + statement.getRetainedBytes()));
     }
 
-    /** An array takes several times the size of its message. The portal and the queued statement share it, and count half each. */
-    private static int measureInput(Row parameters, long messageBytes) {
-        return Ints.saturatedCast(Math.max(messageBytes, parameters.estimateHeapBytes() / 2));
+    /** Returns the size of the input. The portal and the queued statement share its arrays, and count half each. */
+    private static int compactInput(Row parameters, long messageBytes) {
+        return Ints.saturatedCast(Math.max(messageBytes, parameters.compactArrays() / 2));
     }
 
     /** FETCH returns the columns of the cursor that has its name now. */

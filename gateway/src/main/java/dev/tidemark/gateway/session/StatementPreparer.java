@@ -188,8 +188,10 @@ final class StatementPreparer {
                 values[index] =
                         ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
             }
+            Row literals = Row.of(values);
+            literals.compactArrays();
             return new PreparedStatement(
-                    planCache, normalized.sourceText(), planBytes, compiled, NO_OIDS, Row.of(values), getZoneName());
+                    planCache, normalized.sourceText(), planBytes, compiled, NO_OIDS, literals, getZoneName());
         } catch (SqlException _) {
             // The original text either needs its literals, or gives the error with the right position.
             return null;

@@ -36,6 +36,15 @@ class KnownMemoryIssuesTest extends SingleNodeFixture {
     }
 
     @Test
+    void skippingConflictsOfTwoConstraintsMayExceedStatementMemory() throws Exception {
+        executeAll(connection, "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE, body text)");
+        String sql =
+                "INSERT INTO codes SELECT n, n, repeat('c', 10000) FROM generate_series(1, 12000) n ON CONFLICT DO NOTHING";
+        expectFailure(
+                "K235", () -> assertThat(executeForOutcome(connection, sql)).isEqualTo(SUCCESS));
+    }
+
+    @Test
     void sortedInsertSelectWithIdentityColumnCatchesUpWithANewFirstRow() throws Exception {
         executeAll(
                 connection,

@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.load;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Ints;
@@ -97,7 +98,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
         assertThat(readLong(connection, sql)).isEqualTo(160);
     }
 
-    /** The decoded arrays of each kind of statement exceed the heap, although their messages have 26 MB. */
+    /** The decoded arrays of the three transactions exceed the heap, although their messages have 42 MB. */
     @Test
     void transactionsDoNotKeepTheirDecodedArrays() throws Exception {
         executeAll(
@@ -107,18 +108,13 @@ class MemoryBoundsTest extends SingleNodeFixture {
                 "SELECT word = ANY(?::text[]) FROM words WHERE id = 1",
                 "SELECT id FROM words WHERE word = ANY(string_to_array(?, ','))",
                 "UPDATE words SET word = (?::text[])[id] WHERE id = 1")) {
-            List<Connection> sessions = openConnections(12);
-            for (Connection session : sessions) {
-                executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN");
-                try (PreparedStatement statement = session.prepareStatement(sql)) {
-                    for (int index = 0; index < 11; index++) {
-                        statement.setObject(1, "{" + letters + index + "}", Types.OTHER);
-                        statement.execute();
-                    }
+            Connection session = openConnections(1).getFirst();
+            executeAll(session, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN");
+            try (PreparedStatement statement = session.prepareStatement(sql)) {
+                for (int index = 0; index < 70; index++) {
+                    statement.setObject(1, "{" + letters + index + "}", Types.OTHER);
+                    assertThatCode(statement::execute).as(sql).doesNotThrowAnyException();
                 }
-            }
-            for (Connection session : sessions) {
-                assertThat(executeForOutcome(session, "ROLLBACK")).as(sql).isEqualTo(SUCCESS);
             }
         }
     }
