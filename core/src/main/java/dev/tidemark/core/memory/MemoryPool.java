@@ -44,9 +44,6 @@ public final class MemoryPool {
     /** The holder of priority blocks all other waiters, so it gives up sooner than they do. */
     private static final long MAX_PRIORITY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Only work that began to wait within this time after a waiter may pass it, so that it is passed a bounded number of times. */
-    private static final long MAX_PASSING_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     /** A shorter wait ends no stalled work. */
     private static final long MIN_BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -258,45 +255,10 @@ public final class MemoryPool {
         return Math.max(0, byteCount) & -GRANULE_BYTES;
     }
 
-    private static final class Waiter {
-        private final Client client;
-        private final long age;
-        private final long id;
-        private final long heldBytes;
-        private final long pendingBytes;
-        private final long passingDeadlineNanos;
-
-        /** What {@link #getAttainableBytes} counts on although this waiter holds it. */
-        private final long evictableBytes;
-
-        private volatile CompletableFuture<Boolean> signal = new CompletableFuture<>();
-        private volatile boolean evicted;
-
-        Waiter(Client client, long id, long heldBytes, long pendingBytes) {
-            this.client = client;
-            this.age = client.age;
-            this.id = id;
-            this.heldBytes = heldBytes;
-            this.pendingBytes = pendingBytes;
-            passingDeadlineNanos = System.nanoTime() + Math.min(MAX_PASSING_NANOS, client.maxWaitNanos);
-            evictableBytes = heldBytes > SMALL_BYTES ? Math.max(0, heldBytes - client.retainedBytes) : 0;
-        }
-
-        /** Returns what this waiter would leave of {@code attainableBytes}. It is negative if the waiter does not fit beside idle work. */
-        long getRoomBytes(long attainableBytes) {
-            return attainableBytes + client.retainedBytes - heldBytes - pendingBytes;
-        }
-
-        void evict() {
-            evicted = true;
-            signal.complete(true);
-        }
-    }
-
     /** The state of one root context in the pool. */
     final class Client {
         private final Supplier<Cancellation> cancellation;
-        private final long maxWaitNanos;
+        final long maxWaitNanos;
         private final Runnable waitListener;
         private final MemoryContext sessionMemory;
         private final AtomicBoolean suspended = new AtomicBoolean();
@@ -308,7 +270,7 @@ public final class MemoryPool {
         private volatile long grantedBytes;
 
         /** The position of the first wait among those of all clients, or 0. */
-        private volatile long age;
+        volatile long age;
 
         private volatile long firstWaitNanos;
 
@@ -316,7 +278,7 @@ public final class MemoryPool {
         private long ownStalledBytes;
 
         /** The part of {@link #idleBytes} that is this client's. Only the thread of its work changes it. */
-        private volatile long retainedBytes;
+        volatile long retainedBytes;
 
         private Client(
                 Supplier<Cancellation> cancellation,

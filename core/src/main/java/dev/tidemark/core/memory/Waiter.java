@@ -1,0 +1,43 @@
+package dev.tidemark.core.memory;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One request in the queue of a {@link MemoryPool}. */
+final class Waiter {
+    /** Only work that began to wait within this time after a waiter may pass it, so that it is passed a bounded number of times. */
+    private static final long MAX_PASSING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    final MemoryPool.Client client;
+    final long age;
+    final long id;
+    final long heldBytes;
+    final long pendingBytes;
+    final long passingDeadlineNanos;
+
+    /** What the pool counts as attainable although this waiter holds it. */
+    final long evictableBytes;
+
+    volatile CompletableFuture<Boolean> signal = new CompletableFuture<>();
+    volatile boolean evicted;
+
+    Waiter(MemoryPool.Client client, long id, long heldBytes, long pendingBytes) {
+        this.client = client;
+        this.age = client.age;
+        this.id = id;
+        this.heldBytes = heldBytes;
+        this.pendingBytes = pendingBytes;
+        passingDeadlineNanos = System.nanoTime() + Math.min(MAX_PASSING_NANOS, client.maxWaitNanos);
+        evictableBytes = heldBytes > MemoryPool.SMALL_BYTES ? Math.max(0, heldBytes - client.retainedBytes) : 0;
+    }
+
+    /** Returns what this waiter would leave of {@code attainableBytes}. It is negative if the waiter does not fit beside idle work. */
+    long getRoomBytes(long attainableBytes) {
+        return attainableBytes + client.retainedBytes - heldBytes - pendingBytes;
+    }
+
+    void evict() {
+        evicted = true;
+        signal.complete(true);
+    }
+}
