@@ -206,8 +206,7 @@ public final class LiveStatement implements AutoCloseable {
         inputs.setSource(newSource);
     }
 
-    @Nullable
-    TableDefinition getTargetTable() {
+    public @Nullable TableDefinition getTargetTable() {
         return plan == null ? null : plan.getTargetTable();
     }
 
@@ -328,6 +327,11 @@ public final class LiveStatement implements AutoCloseable {
         Multiset<SqlError> errors = ((Evaluation.Live) evaluation).dataflow().getErrors();
         SqlError expected = received == null ? null : received.error();
         return expected != null && errors.getCount(expected) > 0 ? expected : errors.findFirst();
+    }
+
+    /** Returns how many rows fail with {@code error}, or for a resumed dataflow the change of that number. */
+    long countError(SqlError error) {
+        return ((Evaluation.Live) evaluation).dataflow().getErrors().getCount(error);
     }
 
     /** Returns whether further updates correct those of the first result. */

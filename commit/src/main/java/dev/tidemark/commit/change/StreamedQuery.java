@@ -25,6 +25,10 @@ public final class StreamedQuery {
     private @Nullable ReceivedResult received;
     private @Nullable LiveStatement statement;
     private boolean abandoned;
+    private boolean hasReturnedRows;
+    /** Whether a row that caused the received error is gone, so that only a new evaluation tells whether another one causes it. */
+    private boolean hasRetractedError;
+
     private boolean ignoresInsertions;
     private long countedReadBytes;
 
@@ -50,6 +54,11 @@ public final class StreamedQuery {
             hasher.addRow(update.row(), update.diff());
             rowCount += update.diff();
         }
+    }
+
+    /** Notes that the client may receive rows, even if an error follows. */
+    public void markRowsReturned() {
+        hasReturnedRows = true;
     }
 
     /** Notes that the data made the query fail. */
@@ -115,6 +124,15 @@ public final class StreamedQuery {
         }
         statement.setSource(source);
         statement.advanceTimestamp(timestamp, LiveStatement.ChangeListener.NONE);
+        if (!needsDigest() && !hasReturnedRows && received != null && received.error() instanceof SqlError error) {
+            hasRetractedError = statement.countError(error) < 0;
+            if (!hasRetractedError) {
+                return true;
+            }
+            statement.close();
+            statement = null;
+            return advanceTimestamp(source, previousTimestamp, timestamp, host);
+        }
         return statement.givesReceivedResult(statement.findDataflowError());
     }
 
@@ -126,6 +144,9 @@ public final class StreamedQuery {
 
     /** Returns whether validation must evaluate the query again, because the changes of its inputs do not tell enough. */
     private boolean needsDigest() {
-        return plan != null && (!plan.getDataflow().isStateless() || ResultHasher.hasHiddenSortKeys(plan.getPlan()));
+        return plan != null
+                && (hasRetractedError
+                        || !plan.getDataflow().isStateless()
+                        || ResultHasher.hasHiddenSortKeys(plan.getPlan()));
     }
 }

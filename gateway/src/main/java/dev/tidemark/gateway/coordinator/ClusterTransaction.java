@@ -23,7 +23,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -196,12 +198,18 @@ final class ClusterTransaction implements Transaction {
             if (live.getError() == null) {
                 state.getLimits().memory().checkRetention();
             }
-            if (live.isStaged() && write.insertsKeys() && !live.hasProbedKeys(write)) {
-                // The stage must not hold the changes of the statements that were prefetched.
-                current.truncateStatements(index + 1);
-                return live.checkKeysOfLastStatement(statement.input() != null);
+            boolean isChecked = checkStagedKeys(current, index);
+            if (live.getError() != null
+                    && write.getFixedError() == null
+                    && write.getTargetTable() instanceof TableDefinition table) {
+                // A blind write depends on the rows of the snapshot only if it collides with one.
+                RetiredNames.checkUnchangedSince(
+                        live.getCatalog(),
+                        Map.of(table.id(), Set.of()),
+                        getReadTimestamp(),
+                        SqlState.SERIALIZATION_FAILURE);
             }
-            return true;
+            return isChecked;
         });
         LiveStatement write = live.getStatements().get(index);
         if (write.readsTables() || (atomic && areKeysChecked)) {
@@ -209,6 +217,18 @@ final class ClusterTransaction implements Transaction {
         }
         addWrite(new Step(statement, null, false));
         return Results.copyResult(write, live.isStaged());
+    }
+
+    /** Checks the keys that the evaluation of the statement at {@code index} has not. Returns false if they remain unchecked. */
+    private static boolean checkStagedKeys(Workspace current, int index) {
+        LiveTransaction live = current.getLive();
+        LiveStatement write = live.getStatements().get(index);
+        if (!live.isStaged() || !write.insertsKeys() || live.hasProbedKeys(write)) {
+            return true;
+        }
+        // The stage must not hold the changes of the statements that were prefetched.
+        current.truncateStatements(index + 1);
+        return live.checkKeysOfLastStatement(current.getStatement(index).input() != null);
     }
 
     /** Makes {@code statement} the next one of the workspace, runs {@code evaluation}, and throws the statement's error. */

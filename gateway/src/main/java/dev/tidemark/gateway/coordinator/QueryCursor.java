@@ -9,13 +9,18 @@ import dev.tidemark.dataflow.Dataflow;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.sort.ResultOrdering;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a dataflow that runs once. An evaluation error ends it. */
 final class QueryCursor implements UpdateCursor {
+    /** An error within this prefix of a validated result replaces all of it, so the commit need not validate those rows. */
+    private static final int WITHHELD_BYTES = 64 << 10;
+
     private final Dataflow dataflow;
     private final UpdateCursor rows;
     private final @Nullable StreamedQuery query;
@@ -32,10 +37,18 @@ final class QueryCursor implements UpdateCursor {
             ExecutablePlan plan, Environment environment, long timestamp, @Nullable StreamedQuery query) {
         Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT);
         try {
-            return ResultOrdering.sortAndProject(
+            UpdateCursor ordered = ResultOrdering.sortAndProject(
                     new QueryCursor(dataflow, dataflow.hydrate(timestamp), query),
                     (StatementPlan.Query) plan.getPlan(),
                     environment.getLimits());
+            return query == null
+                    ? ordered
+                    : Cursors.defer(ordered, () -> {
+                        UpdateCursor rows = Cursors.retainIfSmall(
+                                Cursors.create(ordered::next, () -> {}), WITHHELD_BYTES, UnaryOperator.identity());
+                        query.markRowsReturned();
+                        return rows;
+                    });
         } catch (RuntimeException | StackOverflowError e) {
             dataflow.close();
             throw e;

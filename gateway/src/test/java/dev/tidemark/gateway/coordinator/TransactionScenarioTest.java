@@ -281,6 +281,47 @@ class TransactionScenarioTest {
         });
     }
 
+    @Test
+    void keyOfSwappedTableIsNoDuplicate() {
+        runScript(session -> {
+            Transaction transaction = session.beginTransaction();
+            session.answerPipeline(transaction, "SELECT rate FROM constant_rate");
+            session.executeElsewhere("DELETE FROM rates", "DROP TABLE notes", "ALTER TABLE rates RENAME TO notes");
+
+            assertFails(
+                    SqlState.SERIALIZATION_FAILURE,
+                    () -> session.answerPipeline(transaction, "INSERT INTO notes VALUES (1, 1)"));
+            session.answerPipeline(transaction, "INSERT INTO notes VALUES (2, 1)");
+            assertThat(session.commit(transaction).error()).isNull();
+        });
+    }
+
+    /** The rows 2 and {@code lastId} fail. Without the former, the client receives rows before the error. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    9    | 0 | UPDATE rates SET rate = 3 WHERE rate = 1 |
+                    9    | 0 | DELETE FROM rates WHERE id = 2           |
+                    9    | 0 | DELETE FROM rates WHERE rate = 0         | SERIALIZATION_FAILURE
+                    9000 | 2 | UPDATE rates SET rate = 3 WHERE rate = 1 | SERIALIZATION_FAILURE
+                    """)
+    void commitValidatesOnlyWhatAFailedQueryReturned(int lastId, int skippedId, String write, SqlState expectedState) {
+        ScriptedSession.runScript(RequestLimits.DEFAULT, session -> {
+            session.executeElsewhere(
+                    "CREATE TABLE notes (id bigint PRIMARY KEY)",
+                    "CREATE TABLE rates (id bigint PRIMARY KEY, rate bigint)",
+                    "INSERT INTO rates SELECT n, (n NOT IN (2, %d))::int FROM generate_series(1, %d) n"
+                            .formatted(lastId, lastId));
+            Transaction transaction = session.beginTransaction();
+            assertFails(
+                    SqlState.DIVISION_BY_ZERO,
+                    () -> session.answerPipeline(transaction, "SELECT id / rate FROM rates WHERE id <> " + skippedId));
+            session.executeElsewhere(write);
+
+            assertThat(getState(session.commit(transaction, "INSERT INTO notes VALUES (1)")))
+                    .isEqualTo(expectedState);
+        });
+    }
+
     private static void runScript(Consumer<ScriptedSession> script) {
         ScriptedSession.runScript(LIMITS, session -> {
             session.executeElsewhere(
