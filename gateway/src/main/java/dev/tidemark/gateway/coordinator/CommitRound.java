@@ -40,6 +40,7 @@ final class CommitRound {
     private final List<Boundary> boundaries;
     private final RecordedOutcomes outcomes;
     private final ReservationPolicy reservations;
+    private final JoinedRowLease lease;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
@@ -60,7 +61,9 @@ final class CommitRound {
         outcomes = new RecordedOutcomes(
                 services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
-        reservations = new ReservationPolicy(services.platform().generateRandom());
+        long ownerId = services.platform().generateRandom();
+        reservations = new ReservationPolicy(ownerId);
+        lease = new JoinedRowLease(services, state, workspace, ownerId);
         catchUpStartNanos = services.platform().getNanos();
     }
 
@@ -71,7 +74,7 @@ final class CommitRound {
      */
     RoundResult run() {
         long catalogVersion = live.getCatalog().version();
-        try {
+        try (lease) {
             return evaluateAndCommit();
         } catch (SqlException e) {
             // A worker can apply the DROP of a table that the DDL step uses before this gateway has that catalog.
@@ -238,7 +241,9 @@ final class CommitRound {
         }
         services.snapshots()
                 .observeCommit(mismatch.timestamp(), live.getCatalog().version());
-        if (mismatch.retryDelayMicros() == 0) {
+        if (tryLeaseJoinedRows(mismatch, services.platform().getNanos() - catchUpStartNanos - callNanos)) {
+            catchUpToLatestSnapshot();
+        } else if (mismatch.retryDelayMicros() == 0) {
             catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
@@ -246,6 +251,12 @@ final class CommitRound {
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             catchUpToLatestSnapshot();
         }
+    }
+
+    private boolean tryLeaseJoinedRows(SequencerResponse.Mismatch mismatch, long catchUpNanos) {
+        return !ReservationPolicy.fitsReservation(catchUpNanos)
+                && !workspace.getFanOutTableIds().isEmpty()
+                && lease.tryExtend(workspace.getFanOutTableIds(), mismatch.timestamp(), catchUpNanos);
     }
 
     private void catchUpToLatestSnapshot() {

@@ -1,0 +1,91 @@
+package dev.tidemark.commit.sequencer;
+
+import static dev.tidemark.commit.sequencer.SequencerFixture.TABLE;
+import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.protocol.SequencerRequest.LeaseRows;
+import dev.tidemark.commit.protocol.SequencerResponse.Committed;
+import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
+import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
+import dev.tidemark.core.KeyCodec;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RowLeasesTest {
+    private final SequencerFixture log = new SequencerFixture();
+
+    @Test
+    void leaseDelaysOnlyOtherWritersOfItsRowsUntilItEnds() {
+        leaseRows(7, 1, 3);
+
+        assertDelayed(log.draftInsert(1));
+        assertDelayed(log.draftInsert(3));
+        assertDelayed(log.draftInsert(0).withStage(log.openStage(), 0));
+        assertCommitted(log.draftInsert(2));
+        assertCommitted(log.draftInsert(3).withReservation(7));
+
+        log.submit(new LeaseRows(7, 0, Map.of()));
+        assertCommitted(log.draftInsert(1));
+    }
+
+    @Test
+    void leaseTimesOutAfterItsLastRenewal() {
+        leaseRows(7, 1);
+        log.advanceClock(LeaseRows.TIMEOUT_MICROS - 1);
+        leaseRows(7, 1);
+        log.advanceClock(LeaseRows.TIMEOUT_MICROS - 1);
+        assertDelayed(log.draftInsert(1));
+
+        log.advanceClock(1);
+
+        assertCommitted(log.draftInsert(1));
+    }
+
+    @Test
+    void holderYieldsOnlyToOlderHolders() {
+        leaseRows(7, 1);
+        leaseRows(8, 2);
+
+        assertDelayed(log.draftInsert(1).withReservation(8));
+        assertCommitted(log.draftInsert(2).withReservation(7));
+    }
+
+    @Test
+    void delayedWriterWithAConflictGetsNoReservation() {
+        leaseRows(7, 1);
+        RequestDraft writer = log.draftInsert(1).withRead(selectKey(2)).withReservation(8);
+        assertCommitted(log.draftInsert(2));
+
+        assertDelayed(writer);
+    }
+
+    @Test
+    void holderDoesNotWaitForAnOlderStageThatItDelays() {
+        long olderStageId = log.openStage();
+        leaseRows(7, 1);
+        assertDelayed(log.draftInsert(0).withRead(selectKey(1)).withStage(olderStageId, 0));
+        log.advanceClock(RowLeases.RETRY_DELAY_MICROS);
+
+        assertCommitted(log.draftInsert(0).withStage(log.openStage(), 0).withReservation(7));
+    }
+
+    private void leaseRows(long ownerId, long... rowIds) {
+        log.submit(new LeaseRows(
+                ownerId,
+                log.getTimestamp(),
+                Map.of(
+                        TABLE.id(),
+                        LongStream.of(rowIds).mapToObj(KeyCodec::encode).toList())));
+    }
+
+    private static void assertCommitted(RequestDraft request) {
+        assertThat(request.submit().getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    private void assertDelayed(RequestDraft request) {
+        assertThat(request.submit().getNow(null))
+                .isEqualTo(new Mismatch(log.getTimestamp(), false, RowLeases.RETRY_DELAY_MICROS));
+    }
+}
