@@ -12,11 +12,13 @@ The fenced session stayed open, so the pool kept it.
 The first commit that meets the fence ends the session with 55000, and the pool reconnects. Continuing under a new session id was rejected,
 because a delayed pipeline of the client that was looked up could then commit after the answer.
 
-The look-up still describes the server connection and not one client of the pool. PgBouncer answers a client's start-up from its cache and
-forwards only its statements, so the gateway receives the same bytes from one client as from many, and can neither separate their commits
-nor know that it should say `unknown`. Request ids do work there.
+The look-up still listed the commits of the server connection, which the gateway cannot separate by client. We had concluded that it cannot
+recognize a pool either. A comparison of the bytes showed one difference: PgBouncer's startup packet has `database` first and `user` last.
+Such a session's id now starts with `pooled-`, for which any gateway answers `unknown` and writes no fence.
+
+The cost is `unknown` for a direct client that sends the same order, which the drivers for Go do at random. Other poolers may not be recognized.
 
 ## Test
 
 `TransactionRulesTest.listsOutcomesOfSessionAndFencesIt`.
-`KnownTransactionIssuesTest.sessionOutcomesOmitTheCommitsOfAnotherClientOfThePool` is expected to fail.
+`PooledRequestIdTest.sessionOutcomesOfAServerConnectionAreUnknown`.

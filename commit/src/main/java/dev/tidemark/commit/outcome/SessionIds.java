@@ -6,12 +6,22 @@ import java.util.OptionalLong;
 /** The id of a client's session ends with the timestamp at which it started, which tells whether its outcomes can have expired. */
 public final class SessionIds {
     private static final char SEPARATOR = '.';
+    private static final String POOLED_PREFIX = "pooled-";
 
     private SessionIds() {}
 
     /** {@code startTimestamp} must be that of a committed log entry. */
     public static String createId(String uniqueName, long startTimestamp) {
         return uniqueName + SEPARATOR + Long.toString(startTimestamp, Character.MAX_RADIX);
+    }
+
+    /** Returns the id that replaces {@code sessionId} if a pooler shares the session among its clients. */
+    public static String markPooled(String sessionId) {
+        return POOLED_PREFIX + sessionId;
+    }
+
+    public static boolean isPooled(String sessionId) {
+        return sessionId.startsWith(POOLED_PREFIX);
     }
 
     /** Returns nothing for the sessions of the system itself and of releases up to 0.2.0. */

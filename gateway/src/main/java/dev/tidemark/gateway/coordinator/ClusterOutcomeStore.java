@@ -114,6 +114,10 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "\"" + sessionId + "\" is not the id of a session of this cluster");
         }
+        if (SessionIds.isPooled(sessionId)) {
+            // The session has the commits of other clients, and the caller's may be in other sessions of the pool.
+            return new LookUp(List.of(), false, getHorizon().getRetainedSince(new TransactionId.Session(sessionId, 1)));
+        }
         if (fence) {
             proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
@@ -36,13 +37,13 @@ public final class SessionActivity {
     private static final SqlError CLIENT_DISCONNECTED =
             SqlError.of(SqlState.CONNECTION_FAILURE, "the client closed the connection");
 
-    private final String sessionId;
     private final int processId;
     private final int secretKey;
     private final FrontendConnection connection;
     private final HashedWheelTimer timer;
     private final long startMicros = getNowMicros();
 
+    private volatile String sessionId;
     private volatile @Nullable Login login;
     private volatile String applicationName = "";
     private volatile Phase phase = Phase.STARTING;
@@ -129,6 +130,12 @@ public final class SessionActivity {
                 .<TransactionId>map(sequence -> new TransactionId.Session(sessionId, sequence))
                 .toList());
         unresolvedSequences.clear();
+    }
+
+    /** Changes the session's id, so it must precede the session's admission. */
+    public void markPooled() {
+        String pooledId = SessionIds.markPooled(sessionId);
+        sessionId = pooledId;
     }
 
     public String getSessionId() {

@@ -64,6 +64,9 @@ final class Handshake {
         isPgJdbc = "UTF8".equals(parameters.get("client_encoding"))
                 && "ISO".equals(parameters.get("DateStyle"))
                 && parameters.containsKey("TimeZone");
+        if (isPgBouncer(parameters)) {
+            activity.markPooled();
+        }
         negotiateVersion(startup);
         String userName = parameters.getOrDefault("user", "");
         if (userName.isEmpty()) {
@@ -95,6 +98,12 @@ final class Handshake {
     /** Returns whether the startup packet had the parameters that pgJDBC always sends. PgBouncer does not forward them. */
     boolean isPgJdbc() {
         return isPgJdbc;
+    }
+
+    /** PgBouncer sends the database first and the user last. libpq, pgJDBC, asyncpg and node-postgres send the user before it. */
+    private static boolean isPgBouncer(Map<String, String> parameters) {
+        List<String> names = List.copyOf(parameters.keySet());
+        return names.indexOf("database") == 0 && names.getLast().equals("user");
     }
 
     private StartupPacket.Startup readStartup() {

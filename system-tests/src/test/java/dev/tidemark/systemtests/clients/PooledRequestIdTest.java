@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,20 @@ class PooledRequestIdTest extends AtomicModeFixture {
     void endsTheIdWithAPipelineThatDoesNotWrite() throws SQLException {
         executeWithId("SELECT 1 FROM shipments");
         assertIdIsUnused();
+    }
+
+    @Test
+    void sessionOutcomesOfAServerConnectionAreUnknown() throws SQLException {
+        String sessionId =
+                listRows(owner, "SHOW tidemark.session_id").getFirst().getFirst();
+        String lookUp = "SELECT status FROM tidemark.session_outcomes('" + sessionId + "')";
+        for (Connection caller : List.of(administrator, owner, administrator)) {
+            assertThat(listRows(caller, lookUp)).containsExactly(List.of("unknown"));
+            executeAll(other, UPDATE);
+        }
+        assertThat(readVersion()).isEqualTo(3);
+        assertThat(listRows(administrator, "SELECT session_id FROM tidemark.sessions"))
+                .contains(List.of(sessionId));
     }
 
     @Test

@@ -2,22 +2,15 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.listRows;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidemark.systemtests.clients.PgBouncer;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
-import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs of statements, transactions and outcomes. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,22 +40,6 @@ class KnownTransactionIssuesTest extends ThreeNodeFixture {
     void closeSessions() throws SQLException {
         client.close();
         other.close();
-    }
-
-    @Test
-    void sessionOutcomesOmitTheCommitsOfAnotherClientOfThePool(@TempDir Path directory) throws Exception {
-        executeAll(other, "CREATE USER dispatch READ WRITE");
-        try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(leaderId % NODE_COUNT + 1), directory);
-                Connection reader = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0");
-                Connection writer = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
-            String sessionId =
-                    listRows(reader, "SHOW tidemark.session_id").getFirst().getFirst();
-            executeAll(writer, INCREMENT);
-            List<List<String>> statuses =
-                    listRows(other, "SELECT status FROM tidemark.session_outcomes('" + sessionId + "')");
-
-            expectFailure("K33", () -> assertThat(statuses).doesNotContain(List.of("committed")));
-        }
     }
 
     @Test
