@@ -46,6 +46,14 @@ public final class TidemarkCluster implements AutoCloseable {
         return Subprocess.runCommand(command, environment);
     }
 
+    /** Drains the node {@code nodeId} as a remote operator would, which leaves its process and its configuration. */
+    public void drainWithoutRemoving(String nodeId) throws IOException {
+        Path configFile = getDirectory().resolve("conf/node-1.properties");
+        Subprocess.runCommand(
+                List.of(options.launcher.toString(), "cluster", "drain", "--config=" + configFile, nodeId),
+                environment);
+    }
+
     /** Returns the current members. */
     public List<ReportedNode> readNodes() throws IOException {
         return SnakeCaseJson.MAPPER.readValue(runClusterCommand("status", "--json"), Status.class).nodes().stream()

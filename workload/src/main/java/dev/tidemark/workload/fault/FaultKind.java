@@ -42,6 +42,8 @@ public enum FaultKind {
     MEMBERSHIP,
     /** Faults of the other enabled kinds on three nodes, each injected before the previous one is repaired. */
     OVERLAP,
+    /** Three workers are added, and then drained. An {@link #OVERLAP} hits one of these changes, and a {@link #KILL_ALL} ends the other. */
+    PLACEMENT_OVERLAP,
     /** A pause that outlasts the retentions. */
     LONG_PAUSE,
     /** A partition that outlasts the retentions. */

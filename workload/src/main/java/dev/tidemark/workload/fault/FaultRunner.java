@@ -61,7 +61,11 @@ public final class FaultRunner {
                 Collections.shuffle(remainingKinds, random);
             }
             FaultKind kind = remainingKinds.removeLast();
-            results.add(kind == FaultKind.OVERLAP ? runOverlap() : runFault(kind));
+            switch (kind) {
+                case OVERLAP -> results.add(runOverlap(kind, () -> {}));
+                case PLACEMENT_OVERLAP -> results.addAll(runPlacementOverlap());
+                default -> results.add(runFault(kind));
+            }
             System.err.println(results.getLast());
         }
         return results;
@@ -84,8 +88,34 @@ public final class FaultRunner {
                 FaultKind.STOPPING_KINDS.contains(kind) ? targetIds : List.of());
     }
 
+    private List<FaultResult> runPlacementOverlap() throws IOException {
+        PlacementChange change = cluster.createPlacementChange(RECOVERY_TIMEOUT);
+        boolean killsAfterAdding = random.nextBoolean();
+        change.startAdding();
+        nodes = cluster.readNodes();
+        FaultResult addition = interruptChange(change, killsAfterAdding, change::awaitCommands);
+        if (violations.getTotalCount() > 0) {
+            return List.of(addition);
+        }
+        change.startDraining();
+        return List.of(addition, interruptChange(change, !killsAfterAdding, change::removeWorkers));
+    }
+
+    /** All nodes are killed when the old replicas have just been deleted. {@code completion} runs once all nodes have restarted. */
+    private FaultResult interruptChange(PlacementChange change, boolean killsAll, FaultyCluster.Repair completion)
+            throws IOException {
+        if (!killsAll) {
+            return runOverlap(FaultKind.PLACEMENT_OVERLAP, completion);
+        }
+        change.awaitCommands();
+        stalls.takeWindowStallMillis();
+        injectFault(FaultKind.KILL_ALL, nodes).repairFault();
+        cluster.startStoppedNodes();
+        return finishFault(FaultKind.PLACEMENT_OVERLAP.getLabel(), getIds(nodes), completion, List.of());
+    }
+
     /** Two faults are active at a time, and the third hits while the target of the first is still recovering. */
-    private FaultResult runOverlap() throws IOException {
+    private FaultResult runOverlap(FaultKind overlapKind, FaultyCluster.Repair completion) throws IOException {
         List<List<FaultKind>> groups = new ArrayList<>(FaultyCluster.getOverlapGroups(cluster.getKinds()));
         Collections.shuffle(groups, random);
         List<ReportedNode> targets = shuffleNodes().subList(0, Math.min(groups.size(), MAX_OVERLAP_COUNT));
@@ -114,7 +144,18 @@ public final class FaultRunner {
                 stoppedIds.addAll(kind == FaultKind.FAILED_DISK ? List.of(target.id()) : List.of());
             }
         }
-        return finishFault(FaultKind.OVERLAP.getLabel(), getIds(targets), previousRepair, stoppedIds);
+        FaultyCluster.Repair lastRepair = previousRepair;
+        return finishFault(
+                overlapKind.getLabel(),
+                getIds(targets),
+                () -> {
+                    lastRepair.repairFault();
+                    for (String id : stoppedIds) {
+                        cluster.startNode(id);
+                    }
+                    completion.repairFault();
+                },
+                stoppedIds);
     }
 
     private FaultyCluster.Repair injectFault(FaultKind kind, List<ReportedNode> targets) throws IOException {

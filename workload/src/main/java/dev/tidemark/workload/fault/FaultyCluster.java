@@ -57,7 +57,8 @@ public final class FaultyCluster implements AutoCloseable {
                 MAX_PROXIED_NODE_COUNT,
                 options.nodeCount);
         checkArgument(
-                !kinds.contains(FaultKind.OVERLAP) || getOverlapGroups(kinds).size() > 1,
+                Collections.disjoint(kinds, Set.of(FaultKind.OVERLAP, FaultKind.PLACEMENT_OVERLAP))
+                        || getOverlapGroups(kinds).size() > 1,
                 "the fault overlap needs other kinds to combine, such as kill or pause, but --faults is %s",
                 kinds);
         options.createDataDirectory();
@@ -140,6 +141,10 @@ public final class FaultyCluster implements AutoCloseable {
         }
     }
 
+    PlacementChange createPlacementChange(Duration timeout) {
+        return new PlacementChange(cluster, timeout);
+    }
+
     void startStoppedNodes() throws IOException {
         cluster.runClusterCommand("start", "--no-wait");
     }
@@ -209,7 +214,8 @@ public final class FaultyCluster implements AutoCloseable {
                 String addedId = readNodes().getLast().id();
                 yield () -> cluster.runClusterCommand("drain", addedId);
             }
-            case OVERLAP -> throw new IllegalArgumentException("an overlap is injected as its single faults");
+            case OVERLAP, PLACEMENT_OVERLAP ->
+                throw new IllegalArgumentException("an overlap is injected as its single faults");
         };
     }
 

@@ -24,5 +24,11 @@ enum Feature {
     /** Atomic pipelines with a Flush after each statement. Their connections use neither TLS nor a password. */
     FLUSH,
     /** Explicit transactions start with SELECT ... FOR UPDATE. */
-    FOR_UPDATE
+    FOR_UPDATE,
+    /** Large transactions continue after a cancel request, a timeout or a refusal. */
+    INTERRUPTION,
+    /** DDL follows blind writes in a pipeline, is refused inside BEGIN, and changes the table of an open transaction. */
+    DDL_IN_TRANSACTION,
+    /** Views are read under random predicates, and then without them. */
+    VIEW_PREDICATE
 }

@@ -6,7 +6,7 @@ import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +27,8 @@ final class HistoryChecker implements AutoCloseable {
     /** For each account, the commit timestamp of the last transaction that locked it. */
     private final Map<List<@Nullable Object>, Long> lockTimestamps = new HashMap<>();
 
-    /**
-     * The unexplained aborted transactions that a replayed state explains up to a write on whose constraint violation
-     * they disagree. As in PostgreSQL, a write meets the latest constraints, so DDL after that state explains them.
-     */
-    private final Set<HistoryEvent> constraintMismatches = new HashSet<>();
+    /** For each unexplained aborted transaction, the DDL that each replayed state still needs in order to be its snapshot. */
+    private final IdentityHashMap<HistoryEvent, List<Set<String>>> requiredDdl = new IdentityHashMap<>();
 
     private long lastCommitTimestamp = Long.MIN_VALUE;
 
@@ -48,7 +45,7 @@ final class HistoryChecker implements AutoCloseable {
                     event.describeEvent(),
                     event.lowerBound());
         }
-        pendingEvents.add(event);
+        pendingEvents.add(event.removeInterruptedStatements());
     }
 
     /** Replays the events below {@code frontier}. The caller guarantees that all of them have been added. */
@@ -124,18 +121,17 @@ final class HistoryChecker implements AutoCloseable {
     /** Applies a committed transaction and returns its expected results, or none if it should have failed. */
     private List<ClientResult> replayCommit(HistoryEvent commit) throws SQLException {
         ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(commit.statements(), true);
-        boolean altersTable = commit.statements().stream()
-                .anyMatch(statement -> Statements.isDdl(statement) && Statements.namesAlteredTable(statement));
         for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
             if (commit.sendNanos() > ((Response.Untimed) event.response()).endNanos()) {
                 reportUnexplainedEvent(event);
                 iterator.remove();
-            } else if ((altersTable && constraintMismatches.contains(event)) || reproducesResponse(event)) {
+            } else if (removeRequiredDdl(event, commit)
+                    || (Statements.mayAffect(commit.statements(), event.statements()) && reproducesResponse(event))) {
                 iterator.remove();
             }
         }
-        constraintMismatches.retainAll(unexplainedEvents);
+        requiredDdl.keySet().retainAll(unexplainedEvents);
         if (!evaluation.hasFailed()) {
             return evaluation.results();
         }
@@ -161,28 +157,31 @@ final class HistoryChecker implements AutoCloseable {
 
     /** Returns whether the current state gives the response of a transaction that did not commit. */
     private boolean reproducesResponse(HistoryEvent event) throws SQLException {
-        ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(event.statements(), false);
         return switch (event.response()) {
-            case Response.Failure failure -> evaluation.sqlStates().contains(failure.sqlState());
-            case Response.UntimedFailure failure -> evaluation.sqlStates().contains(failure.sqlState());
-            case Response.UntimedRead read -> compareAbortedResults(event, evaluation.results(), read.results());
+            case Response.Failure failure -> reproducesError(event, failure.sqlState());
+            case Response.UntimedFailure failure -> reproducesError(event, failure.sqlState());
+            case Response.UntimedRead read -> {
+                Optional<Set<String>> ddl =
+                        SnapshotExplainer.findRequiredDdl(engine, event.statements(), read.results());
+                if (ddl.isPresent() && !ddl.get().isEmpty()) {
+                    requiredDdl.computeIfAbsent(event, _ -> new ArrayList<>()).add(ddl.get());
+                    yield false;
+                }
+                yield ddl.isPresent();
+            }
             default -> throw new IllegalArgumentException("expected no commit or read: " + event.describeEvent());
         };
     }
 
-    /** Returns whether the results are equal. If not, {@code event} may join {@link #constraintMismatches}. */
-    private boolean compareAbortedResults(HistoryEvent event, List<ClientResult> expected, List<ClientResult> actual) {
-        for (int index = 0; index < expected.size(); index++) {
-            if (expected.get(index).describeDifference(actual.get(index)).isPresent()) {
-                if (Statements.namesAlteredTable(event.statements().get(index))
-                        && (Statements.isConstraintViolation(expected.get(index))
-                                || Statements.isConstraintViolation(actual.get(index)))) {
-                    constraintMismatches.add(event);
-                }
-                return false;
-            }
-        }
-        return true;
+    private boolean reproducesError(HistoryEvent event, String sqlState) throws SQLException {
+        return engine.evaluateTransaction(event.statements(), false).sqlStates().contains(sqlState);
+    }
+
+    /** Removes {@code commit} from the {@link #requiredDdl} of {@code event}, and returns whether some state needs no more. */
+    private boolean removeRequiredDdl(HistoryEvent event, HistoryEvent commit) {
+        List<Set<String>> candidates = requiredDdl.getOrDefault(event, List.of());
+        candidates.forEach(ddl -> ddl.remove(commit.statements().getFirst().text()));
+        return candidates.stream().anyMatch(Set::isEmpty);
     }
 
     private void reportUnexplainedEvent(HistoryEvent event) {

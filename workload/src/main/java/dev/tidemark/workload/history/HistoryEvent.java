@@ -2,8 +2,10 @@ package dev.tidemark.workload.history;
 
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What a client saw of one transaction.
@@ -51,6 +53,32 @@ record HistoryEvent(
     /** Returns whether the event is a committed write, whose timestamp no other write may have. */
     boolean hasCommitted() {
         return response instanceof Response.Commit || response instanceof Response.RecoveredCommit;
+    }
+
+    /** Returns the event without the statements that got one of {@link Interruption#SQL_STATES}. */
+    HistoryEvent removeInterruptedStatements() {
+        return switch (response) {
+            case Response.Commit commit ->
+                removeInterruptedStatements(
+                        commit.results(), kept -> new Response.Commit(kept, commit.snapshotTimestamp()));
+            case Response.UntimedRead read ->
+                removeInterruptedStatements(read.results(), kept -> new Response.UntimedRead(kept, read.endNanos()));
+            default -> this;
+        };
+    }
+
+    private HistoryEvent removeInterruptedStatements(
+            List<ClientResult> results, Function<List<ClientResult>, Response> createResponse) {
+        List<Sql> keptStatements = new ArrayList<>();
+        List<ClientResult> keptResults = new ArrayList<>();
+        for (int index = 0; index < statements.size(); index++) {
+            if (!Interruption.isInterrupted(results.get(index))) {
+                keptStatements.add(statements.get(index));
+                keptResults.add(results.get(index));
+            }
+        }
+        return new HistoryEvent(
+                requestId, sendNanos, lowerBound, timestamp, keptStatements, createResponse.apply(keptResults));
     }
 
     /** Identifies the event in a violation message. */

@@ -101,6 +101,12 @@ final class HistoryLoad {
                 }
             });
         }
+        if (options.hasFeature(Feature.INTERRUPTION)) {
+            startSession(true, Recovery.REQUEST_LOOK_UP, 10 * sweepRate, OperationGenerator::drawBatchTransaction);
+        }
+        if (options.hasFeature(Feature.DDL_IN_TRANSACTION)) {
+            startSchemaChanger(SchemaChanger::alterBatches);
+        }
     }
 
     private boolean isRunning() {
@@ -111,7 +117,7 @@ final class HistoryLoad {
         RandomGenerator random = seeds.split();
         tasks.startTask(() -> {
             try (HistorySession session = new HistorySession(run, Recovery.RESUBMISSION, List.of(), random)) {
-                task.changeSchema(new SchemaChanger(session, random, this::isRunning));
+                task.changeSchema(new SchemaChanger(session, run.options(), random, this::isRunning));
             }
         });
     }
@@ -130,7 +136,7 @@ final class HistoryLoad {
                 long nextSendNanos;
                 do {
                     nextSendNanos = System.nanoTime() + (long) (random.nextDouble(2e9) / ratePerSecond);
-                    session.sendOperation(operations.apply(generator));
+                    session.sendUntilAnswered(operations.apply(generator), this::isRunning);
                 } while (!stopSignal.await(nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
             }
         });

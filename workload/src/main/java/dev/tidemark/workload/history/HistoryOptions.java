@@ -29,6 +29,7 @@ record HistoryOptions(
     boolean mayResubmit(Operation operation) {
         return operation.getWriteCount() > 0
                 && operation.kind().commitsOnSuccess()
+                && operation.kind() != Operation.Kind.INTERRUPTED_COMMIT
                 && (operation.kind() != Operation.Kind.DDL || hasFeature(Feature.RESUBMITTED_DDL));
     }
 

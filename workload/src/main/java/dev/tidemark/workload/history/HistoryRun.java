@@ -23,6 +23,7 @@ import org.HdrHistogram.Histogram;
  * The state that the sessions of one history run share. Thread-safe.
  *
  * @param otherUserDatabase the same cluster for the second user of {@link Feature#OTHER_USER}
+ * @param starvationTimeout the serving time within which repetitions of an operation must get an answer
  * @param counts operations by kind and ending, for example {@code sweep.ok} or {@code split_pipeline.40001}
  * @param latencies microseconds by operation kind
  */
@@ -30,6 +31,7 @@ record HistoryRun(
         Database database,
         Database otherUserDatabase,
         HistoryOptions options,
+        Duration starvationTimeout,
         HistoryRecorder recorder,
         DelayQueue<ResolvedRequest> resolvedRequests,
         Violations violations,
@@ -39,7 +41,8 @@ record HistoryRun(
     private static final String OTHER_USER = "history_other_user";
 
     /** Creates {@link #OTHER_USER} if the options need it. */
-    static HistoryRun createRun(Database database, HistoryOptions options) throws SQLException {
+    static HistoryRun createRun(Database database, HistoryOptions options, Duration starvationTimeout)
+            throws SQLException {
         Database otherUserDatabase = database;
         if (options.hasFeature(Feature.OTHER_USER)) {
             try (RetryingClient client = database.openBulkClient()) {
@@ -52,6 +55,7 @@ record HistoryRun(
                 database,
                 otherUserDatabase,
                 options,
+                starvationTimeout,
                 new HistoryRecorder(),
                 new DelayQueue<>(),
                 new Violations(),

@@ -33,6 +33,7 @@ final class HistorySchema {
             new Relation(
                     CopyStatements.TABLE_NAME,
                     "account_id bigint NOT NULL, amount bigint NOT NULL, payload text NOT NULL"),
+            new Relation("history_batches", "id bigint PRIMARY KEY, amount bigint NOT NULL, payload text"),
             new Relation("history_numbers", "n bigint PRIMARY KEY"));
 
     static final List<Relation> VIEWS = List.of(
@@ -54,6 +55,12 @@ final class HistorySchema {
             new Relation(
                     "history_import_totals",
                     "SELECT account_id % 10 AS digit, count(*) AS row_count, sum(amount) AS total FROM history_imports GROUP BY 1"),
+            new Relation(
+                    "history_batch_totals",
+                    "SELECT amount % 10 AS digit, count(*) AS row_count, sum(amount) AS total FROM history_batches GROUP BY 1"),
+            new Relation(
+                    "history_group_flags",
+                    "SELECT a.group_id, f.weight, count(*) AS flag_count FROM history_flags f JOIN history_accounts a ON a.id = f.account_id GROUP BY a.group_id, f.weight"),
             new Relation(
                     "history_group_weights",
                     "SELECT a.group_id, count(*) AS flag_count, sum(f.weight) AS total FROM history_flags f JOIN history_accounts a ON a.id = f.account_id GROUP BY a.group_id"),
@@ -93,6 +100,7 @@ final class HistorySchema {
             "CREATE INDEX history_flags_account ON history_flags (account_id)",
             "CREATE INDEX history_audit_account ON history_audit (account_id)",
             "CREATE INDEX history_bulk_account ON history_bulk (account_id)",
+            "CREATE INDEX history_batches_amount ON history_batches (amount)",
             "CREATE INDEX history_jobs_priority ON history_jobs (priority)");
 
     /**

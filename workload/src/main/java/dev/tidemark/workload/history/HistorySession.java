@@ -1,6 +1,9 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RequestIds;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,10 @@ final class HistorySession implements AutoCloseable {
     private static final int OPERATIONS_PER_REBALANCE = 20;
     private static final int OPERATIONS_PER_AUDIT = 15;
     private static final int MAX_LOGGED_LENGTH = 500;
+    private static final Duration REPETITION_DELAY = Duration.ofMillis(50);
+
+    /** One fault can delay an attempt and its look-up for as long as it lasts. */
+    private static final int MIN_STARVED_ATTEMPT_COUNT = 3;
 
     private final HistoryRun run;
     private final HistoryOptions options;
@@ -41,6 +49,11 @@ final class HistorySession implements AutoCloseable {
 
     /** The id of the previous request, if that failed or rolled back and so did not consume it. */
     private @Nullable String unconsumedId;
+
+    /** How the first submission of the last request ended, and whether that was a result or a permanent error. */
+    private String lastEnding = "";
+
+    private boolean isAnswered;
 
     /** How a session finds out what happened to a write. */
     enum Recovery {
@@ -99,6 +112,11 @@ final class HistorySession implements AutoCloseable {
 
         Reply send() {
             Reply reply = sendOn(connection);
+            lastEnding = reply.getEnding();
+            isAnswered = reply.error() == null || reply.hasErrorClass(ErrorClass.PERMANENT);
+            if (operation.kind() == Kind.INTERRUPTED_COMMIT && reply.error() == null) {
+                reply.results().forEach(result -> run.countEnding("batch_statement", Statements.getEnding(result)));
+            }
             Duration latency = Duration.ofNanos(reply.endNanos() - sendNanos);
             run.recordOperation(operation.kind(), reply.getEnding(), latency);
             if (latency.compareTo(SLOW_OPERATION_THRESHOLD) > 0) {
@@ -119,7 +137,8 @@ final class HistorySession implements AutoCloseable {
         }
 
         private Reply sendOn(HistoryConnection target) {
-            return outlivesTimeout
+            // The commit of an interrupted transaction cannot be replayed without its results.
+            return outlivesTimeout && operation.kind() != Kind.INTERRUPTED_COMMIT
                     ? target.sendWithoutClosing(submission, lateReplies)
                     : target.sendSubmission(submission);
         }
@@ -151,7 +170,10 @@ final class HistorySession implements AutoCloseable {
 
         /** Passes the request to the auditors. Each of its transactions must have committed or been fenced. */
         void scheduleAudit(@Nullable Reply reply) {
-            if (hasId() && options.hasAudits() && operation.kind().commitsOnSuccess()) {
+            if (hasId()
+                    && options.hasAudits()
+                    && operation.kind().commitsOnSuccess()
+                    && operation.kind() != Kind.INTERRUPTED_COMMIT) {
                 run.resolvedRequests()
                         .add(new ResolvedRequest(submission, atomicMode, commitTimestamps, reply, servingTime, 0)
                                 .postponeCheck(Duration.ofMillis(random.nextInt(2000))));
@@ -209,6 +231,36 @@ final class HistorySession implements AutoCloseable {
         boolean hasSucceeded = resolveRequest(request);
         request.checkLateReplies();
         return hasSucceeded;
+    }
+
+    /**
+     * Like {@link #sendOperation}, but repeats an operation whose conflicts the server must resolve, as a new request, until it
+     * is answered, it starves, or {@code running} is false.
+     */
+    boolean sendUntilAnswered(Operation operation, BooleanSupplier running) throws SQLException {
+        Duration startServingTime = run.stalls().getServingTime();
+        Multiset<String> endings = TreeMultiset.create();
+        while (!sendOperation(operation)) {
+            if (isAnswered || operation.kind().isStepwise()) {
+                return false;
+            }
+            endings.add(lastEnding);
+            Duration waitTime = run.stalls().getServingTime().minus(startServingTime);
+            if (waitTime.compareTo(run.starvationTimeout()) > 0 && endings.size() >= MIN_STARVED_ATTEMPT_COUNT) {
+                violations.report(
+                        "starvation",
+                        "only %s during %d s in which other sessions committed: %s",
+                        endings,
+                        waitTime.toSeconds(),
+                        operation);
+                return false;
+            }
+            if (!running.getAsBoolean()) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(REPETITION_DELAY);
+        }
+        return true;
     }
 
     private boolean resolveRequest(Request request) throws SQLException {
@@ -352,9 +404,7 @@ final class HistorySession implements AutoCloseable {
         if (!unknown && committedCount == operation.transactions().size()) {
             violations.report("outcome", "committed despite %s: %s", reply.describeReply(), request);
         } else if (reply.hasDataError()) {
-            // The manual promises a timestamp for errors that depend on rows, not for those that depend on the schema.
-            boolean timed = sqlState.startsWith("23")
-                    && reply.commitTimestamp() > Math.max(request.lowerBound, request.previousCommitTimestamp);
+            boolean timed = reply.commitTimestamp() > Math.max(request.lowerBound, request.previousCommitTimestamp);
             request.recordEvent(
                     committedCount,
                     timed ? reply.commitTimestamp() : request.lowerBound,

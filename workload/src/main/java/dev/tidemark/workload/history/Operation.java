@@ -32,6 +32,8 @@ record Operation(Kind kind, List<PlannedTransaction> transactions) {
         INTERACTIVE_COMMIT,
         /** In atomic mode: BEGIN, any statements with one round trip each, ROLLBACK. */
         INTERACTIVE_ROLLBACK,
+        /** Like {@link #INTERACTIVE_COMMIT}, but it continues after an {@link Interruption}, so it cannot be repeated exactly. */
+        INTERRUPTED_COMMIT,
         /** In atomic mode: any statements, each followed by Flush, and then Sync. */
         FLUSHED_PIPELINE;
 
@@ -46,7 +48,10 @@ record Operation(Kind kind, List<PlannedTransaction> transactions) {
 
         /** Returns whether results of read-dependent writes arrive before the commit. */
         boolean isInteractive() {
-            return this == INTERACTIVE_COMMIT || this == INTERACTIVE_ROLLBACK || this == FLUSHED_PIPELINE;
+            return this == INTERACTIVE_COMMIT
+                    || this == INTERRUPTED_COMMIT
+                    || this == INTERACTIVE_ROLLBACK
+                    || this == FLUSHED_PIPELINE;
         }
 
         boolean commitsOnSuccess() {

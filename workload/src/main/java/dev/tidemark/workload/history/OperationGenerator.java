@@ -3,9 +3,11 @@ package dev.tidemark.workload.history;
 import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.history.Operation.Kind;
 import dev.tidemark.workload.history.PlannedTransaction.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -16,6 +18,9 @@ final class OperationGenerator {
     private final RandomGenerator random;
     private final Set<Feature> features;
 
+    /** The rest of a sequence of operations. */
+    private final Queue<Operation> queuedOperations = new ArrayDeque<>();
+
     OperationGenerator(RandomGenerator random, Set<Feature> features) {
         this.random = random;
         this.features = features;
@@ -23,7 +28,12 @@ final class OperationGenerator {
 
     /** Draws an operation for a session in atomic or split mode. */
     Operation drawOperation(boolean atomicMode) {
-        if (drawFeature(Feature.COPY, 100)) {
+        if (queuedOperations.isEmpty() && drawFeature(Feature.VIEW_PREDICATE, 20)) {
+            queueViewReads(atomicMode);
+        }
+        if (!queuedOperations.isEmpty()) {
+            return queuedOperations.remove();
+        } else if (drawFeature(Feature.COPY, 100)) {
             return Operation.of(Kind.COPY, Type.BLIND, List.of(drawSmallCopy()));
         } else if (drawFeature(Feature.ALTER_TABLE, 25)) {
             return random.nextBoolean()
@@ -51,6 +61,26 @@ final class OperationGenerator {
             return drawAtomicPipeline();
         }
         return percentile < 93 ? drawSplitPipeline() : drawExplicitTransaction();
+    }
+
+    private void queueViewReads(boolean atomicMode) {
+        ViewPredicates.Reads reads = ViewPredicates.drawReads(random);
+        if (atomicMode && drawFeature(Feature.INTERACTIVE, 3)) {
+            List<Sql> statements = drawBlindWrites();
+            statements.addAll(List.of(reads.narrowRead(), reads.wideRead(), reads.wideWrite()));
+            queuedOperations.add(Operation.of(Kind.INTERACTIVE_COMMIT, Type.DEPENDENT, statements));
+            return;
+        }
+        queuedOperations.addAll(Collections.nCopies(
+                random.nextInt(1, 4), Operation.of(Kind.READ, Type.READ_ONLY, List.of(reads.narrowRead()))));
+        queuedOperations.add(
+                random.nextInt(3) > 0
+                        ? Operation.of(Kind.READ, Type.READ_ONLY, List.of(reads.wideRead()))
+                        : Operation.of(Kind.SINGLE_WRITE, Type.DEPENDENT, List.of(reads.wideWrite())));
+    }
+
+    Operation drawBatchTransaction() {
+        return BatchTransactions.drawTransaction(features, random);
     }
 
     /** Draws a COPY that is streamed and staged, or a statement that deletes its rows, or both as one transaction. */

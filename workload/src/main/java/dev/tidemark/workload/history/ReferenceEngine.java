@@ -10,18 +10,21 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.sqlite.SQLiteException;
 
 /** An in-memory SQLite database with the history schema. Confined to one thread at a time. */
 final class ReferenceEngine implements AutoCloseable {
+    private static final int MAX_PREPARED_STATEMENT_COUNT = 2000;
+    private static final String OVERSIZED_ROW_MESSAGE = "the row exceeds 4 MiB";
+
     private final Connection connection;
-    private final Map<String, PreparedStatement> preparedStatements = new HashMap<>();
+    private final SequencedMap<String, PreparedStatement> preparedStatements = new LinkedHashMap<>();
 
     /**
      * The effect of a transaction.
@@ -41,6 +44,9 @@ final class ReferenceEngine implements AutoCloseable {
             for (String ddl : HistorySchema.getCreateStatements("VIEW")) {
                 statement.execute(ddl);
             }
+            statement.execute("CREATE TRIGGER row_size BEFORE UPDATE OF payload ON history_batches"
+                    + " WHEN length(NEW.payload) > 4194304 BEGIN SELECT raise(ABORT, '" + OVERSIZED_ROW_MESSAGE
+                    + "'); END");
         }
         connection.setAutoCommit(false);
     }
@@ -76,6 +82,10 @@ final class ReferenceEngine implements AutoCloseable {
         if (CopyStatements.isCopy(sql)) {
             return copyRows(CopyStatements.generateRows(sql));
         }
+        if (Statements.isDdl(sql) && Statements.isRecoverable(sql)) {
+            // Only statements inside BEGIN are recoverable.
+            return Statements.createErrorResult("25001");
+        }
         if (!Statements.isQuery(sql) && !Statements.isCountedWrite(sql)) {
             try (Statement statement = connection.createStatement()) {
                 statement.execute(translateStatement(sql.text()));
@@ -84,6 +94,9 @@ final class ReferenceEngine implements AutoCloseable {
         }
         PreparedStatement statement = preparedStatements.get(sql.text());
         if (statement == null) {
+            if (preparedStatements.size() == MAX_PREPARED_STATEMENT_COUNT) {
+                preparedStatements.pollFirstEntry().getValue().close();
+            }
             statement = connection.prepareStatement(translateStatement(sql.text()));
             preparedStatements.put(sql.text(), statement);
         }
@@ -109,7 +122,10 @@ final class ReferenceEngine implements AutoCloseable {
 
     /** Replaces the syntax that SQLite lacks by syntax with the same meaning in a serial run. */
     private static String translateStatement(String text) {
-        return text.replace("TRUNCATE ", "DELETE FROM ")
+        // A text has two statements only if the first always fails.
+        return text.replaceFirst("; .*", "")
+                .replace("TRUNCATE ", "DELETE FROM ")
+                .replace(BatchTransactions.OVERSIZED_VALUE, "hex(zeroblob(2500000))")
                 .replace("MATERIALIZED VIEW", "VIEW")
                 .replace(" WITH (result_table)", "")
                 .replace(" SKIP LOCKED", "")
@@ -120,6 +136,9 @@ final class ReferenceEngine implements AutoCloseable {
         String message = String.valueOf(error.getMessage());
         if (message.contains("no such column") || message.contains("has no column named")) {
             return "42703";
+        }
+        if (message.contains(OVERSIZED_ROW_MESSAGE)) {
+            return "54000";
         }
         return switch (error.getResultCode()) {
             case SQLITE_CONSTRAINT_PRIMARYKEY, SQLITE_CONSTRAINT_UNIQUE -> "23505";

@@ -61,7 +61,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KINDS",
             description =
-                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership, overlap, long_pause, long_partition, long_log_outage, long_worker_outage.")
+                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage.")
     @Nullable
     String faultNames;
 
@@ -86,6 +86,13 @@ public final class RunHistoryCommand implements Callable<Integer> {
             paramLabel = "SECONDS",
             description = "Length of the run (default: ${DEFAULT-VALUE}).")
     int durationSeconds = 60;
+
+    @Option(
+            names = "--starvation-timeout",
+            paramLabel = "SECONDS",
+            description =
+                    "How long an operation may time out or be refused while others commit (default: ${DEFAULT-VALUE}).")
+    int starvationTimeoutSeconds = 45;
 
     @Option(names = "--sessions", description = "Concurrent sessions (default: ${DEFAULT-VALUE}).")
     int sessionCount = 32;
@@ -119,8 +126,12 @@ public final class RunHistoryCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         checkArgument(
-                durationSeconds > 0 && sessionCount > 0 && ratePerSecond > 0 && replicaCount > 0,
-                "--duration, --sessions, --rate and --replicas must be positive");
+                durationSeconds > 0
+                        && sessionCount > 0
+                        && ratePerSecond > 0
+                        && replicaCount > 0
+                        && starvationTimeoutSeconds > 0,
+                "--duration, --sessions, --rate, --replicas and --starvation-timeout must be positive");
         checkArgument(
                 retentionSeconds == null || retentionSeconds >= MIN_RETENTION_SECONDS,
                 "--retention must be at least %s, but is %s",
@@ -157,7 +168,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
         checkArgument(
                 database.getDialect() == Dialect.TIDEMARK,
                 "history needs commit timestamps, which only Tidemark reports");
-        HistoryRun run = HistoryRun.createRun(database, options);
+        HistoryRun run = HistoryRun.createRun(database, options, Duration.ofSeconds(starvationTimeoutSeconds));
         try (HistoryChecker checker = new HistoryChecker(run.violations());
                 Writer output = historyFile == null ? null : Files.newBufferedWriter(historyFile);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {

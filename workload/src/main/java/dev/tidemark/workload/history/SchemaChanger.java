@@ -6,6 +6,7 @@ import dev.tidemark.workload.history.HistorySchema.Relation;
 import dev.tidemark.workload.history.Operation.Kind;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,17 +23,29 @@ final class SchemaChanger {
             Change.ofIndex("INDEX", "history_index_1", "history_accounts (note)"),
             Change.ofIndex("INDEX", "history_index_2", "history_flags (weight, account_id)"));
 
+    static final Change CAPACITY_CHECK = Change.ofTable(
+            "ADD CONSTRAINT history_capacity CHECK (quantity < 480)", "DROP CONSTRAINT history_capacity");
+    static final Change CARRIER_NOT_NULL =
+            Change.ofTable("ALTER COLUMN carrier SET NOT NULL", "ALTER COLUMN carrier DROP NOT NULL");
+    static final Change UNIQUE_CARRIER =
+            Change.ofIndex("UNIQUE INDEX", "history_docks_carrier", "history_docks (carrier)");
+    static final Change BATCH_LABEL = new Change(
+            "ALTER TABLE history_batches ADD COLUMN label bigint NOT NULL DEFAULT 7",
+            "ALTER TABLE history_batches DROP COLUMN label");
+    private static final Change BATCH_INDEX =
+            Change.ofIndex("INDEX", "history_index_3", "history_batches (amount, id)");
+
     /** The constraints hold at some times and not at others, so that their creation races with their violation. */
     static final List<Change> TABLE_CHANGES = List.of(
             Change.ofTable("ADD COLUMN extra bigint NOT NULL DEFAULT 7", "DROP COLUMN extra"),
             Change.ofTable("ADD COLUMN remark text", "DROP COLUMN remark"),
             Change.ofTable("RENAME COLUMN gate TO door", "RENAME COLUMN door TO gate"),
-            Change.ofTable(
-                    "ADD CONSTRAINT history_capacity CHECK (quantity < 480)", "DROP CONSTRAINT history_capacity"),
-            Change.ofTable("ALTER COLUMN carrier SET NOT NULL", "ALTER COLUMN carrier DROP NOT NULL"),
-            Change.ofIndex("UNIQUE INDEX", "history_docks_carrier", "history_docks (carrier)"));
+            CAPACITY_CHECK,
+            CARRIER_NOT_NULL,
+            UNIQUE_CARRIER);
 
     private final HistorySession session;
+    private final HistoryOptions options;
     private final RandomGenerator random;
     private final BooleanSupplier running;
     private final Set<Change> appliedChanges = new HashSet<>();
@@ -46,9 +59,14 @@ final class SchemaChanger {
         static Change ofTable(String applyAction, String revertAction) {
             return new Change(ALTER_DOCKS + applyAction, ALTER_DOCKS + revertAction);
         }
+
+        Change invertChange() {
+            return new Change(revertStatement, applyStatement);
+        }
     }
 
-    SchemaChanger(HistorySession session, RandomGenerator random, BooleanSupplier running) {
+    SchemaChanger(HistorySession session, HistoryOptions options, RandomGenerator random, BooleanSupplier running) {
+        this.options = options;
         this.session = session;
         this.random = random;
         this.running = running;
@@ -83,10 +101,26 @@ final class SchemaChanger {
         }
     }
 
+    /** Changes the columns and indexes of {@code history_batches}, seldom enough for most of its transactions to commit. */
+    void alterBatches() throws SQLException {
+        while (running.getAsBoolean()) {
+            if (random.nextInt(6) == 0) {
+                toggleChange(random.nextInt(4) == 0 ? BATCH_INDEX : BATCH_LABEL);
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+        }
+    }
+
     private void toggleChange(Change change) throws SQLException {
         String statement = appliedChanges.contains(change) ? change.revertStatement : change.applyStatement;
-        if (session.sendOperation(Operation.of(Kind.DDL, PlannedTransaction.Type.DEPENDENT, List.of(Sql.of(statement))))
-                && !appliedChanges.add(change)) {
+        List<PlannedTransaction> transactions = new ArrayList<>();
+        if (options.hasFeature(Feature.DDL_IN_TRANSACTION) && random.nextInt(3) == 0) {
+            transactions.add(PlannedTransaction.of(
+                    PlannedTransaction.Type.BLIND,
+                    StatementShape.drawStatement(StatementShapes.WRITES_BEFORE_DDL, random)));
+        }
+        transactions.add(PlannedTransaction.of(PlannedTransaction.Type.DEPENDENT, Sql.of(statement)));
+        if (session.sendUntilAnswered(new Operation(Kind.DDL, transactions), running) && !appliedChanges.add(change)) {
             appliedChanges.remove(change);
         }
     }

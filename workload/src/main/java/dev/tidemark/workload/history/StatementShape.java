@@ -14,6 +14,9 @@ record StatementShape(int weight, String text, List<String> parameterNames) {
     private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
     private static final int HOT_KEY_COUNT = 6;
 
+    /** A transaction with more changed rows is staged. */
+    private static final int STAGING_ROW_COUNT = 8192;
+
     static StatementShape of(int weight, String template) {
         List<String> names = PARAMETER
                 .matcher(template)
@@ -47,6 +50,8 @@ record StatementShape(int weight, String text, List<String> parameterNames) {
             case "unusedFlag" -> random.nextLong(1000, 1L << 40);
             case "bulk" -> drawSkewedKey(HistorySchema.BULK_ROW_COUNT, random);
             case "dock" -> random.nextLong(HistorySchema.DOCK_COUNT) + 1;
+            case "batchSize" ->
+                random.nextBoolean() ? STAGING_ROW_COUNT + random.nextLong(-4, 5) : random.nextLong(10_000);
             case "code" -> random.nextLong(300);
             case "amount" -> random.nextLong(500);
             case "delta" -> random.nextLong(-60, 80);

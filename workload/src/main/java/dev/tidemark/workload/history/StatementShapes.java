@@ -22,6 +22,11 @@ final class StatementShapes {
     static final List<StatementShape> BLIND_BULK_WRITES =
             List.of(of(1, "INSERT INTO history_bulk VALUES ({unusedFlag}, {account}, {age}, 'blind')"));
 
+    /** Rows that DDL in the same pipeline must see, or roll back. */
+    static final List<StatementShape> WRITES_BEFORE_DDL = List.of(
+            of(3, "INSERT INTO history_audit VALUES ({account}, {amount})"),
+            of(1, "INSERT INTO history_docks (id, quantity, carrier) VALUES ({dock}, {amount}, {code})"));
+
     static final List<StatementShape> FAILING_WRITES = List.of(
             of(1, "INSERT INTO history_audit VALUES ({account}, NULL)"),
             of(1, "INSERT INTO history_numbers VALUES ({account})"));
@@ -280,6 +285,8 @@ final class StatementShapes {
             of(5, "SELECT count(*), count(carrier) FROM history_docks WHERE carrier IS NULL OR quantity >= 480"),
             of(3, "SELECT id, owner FROM history_jobs"),
             of(3, "SELECT * FROM history_import_totals"),
+            of(2, "SELECT * FROM history_batch_totals"),
+            of(2, "SELECT id, amount FROM history_batches WHERE id <= {dock}"),
             of(2, "SELECT count(*), sum(amount) FROM history_imports"),
             of(1, "SELECT count(*), sum(age) FROM history_bulk"));
 

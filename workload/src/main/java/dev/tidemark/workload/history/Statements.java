@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 final class Statements {
     static final String LOCKING_CLAUSE = " FOR UPDATE";
     private static final String RECOVERABLE_SUFFIX = " /* recoverable */";
+    private static final String ERROR_PREFIX = "SQLSTATE ";
 
     private Statements() {}
 
@@ -29,13 +30,20 @@ final class Statements {
         return hasPrefix(statement, "INSERT", "UPDATE", "DELETE", "COPY");
     }
 
-    /** Returns whether {@code statement} names the table whose constraints change, or its unique index. */
-    static boolean namesAlteredTable(Sql statement) {
-        return statement.text().contains("history_docks");
+    /** Returns false if no statement of {@code writes} can change a result of {@code reads}. */
+    static boolean mayAffect(List<Sql> writes, List<Sql> reads) {
+        return writes.stream().anyMatch(Statements::namesBatches)
+                || reads.stream()
+                        .anyMatch(read -> !namesBatches(read) && !read.text().contains("SAVEPOINT"));
+    }
+
+    /** Such a statement reads no other table that changes. */
+    private static boolean namesBatches(Sql statement) {
+        return statement.text().contains("history_batch");
     }
 
     /**
-     * Marks a statement of an explicit transaction that is sent after a savepoint. If it violates a constraint, the
+     * Marks a statement of an explicit transaction that is sent after a savepoint. If it gets an expected error, the
      * client rolls back to the savepoint, takes {@link #createErrorResult} as its result, and continues.
      */
     static Sql markRecoverable(Sql statement) {
@@ -47,13 +55,14 @@ final class Statements {
     }
 
     static ClientResult createErrorResult(String sqlState) {
-        return new ClientResult(0, List.of(List.of("SQLSTATE " + sqlState)));
+        return new ClientResult(0, List.of(List.of(ERROR_PREFIX + sqlState)));
     }
 
-    static boolean isConstraintViolation(ClientResult result) {
-        return Stream.of("23502", "23505", "23514")
-                .map(Statements::createErrorResult)
-                .anyMatch(result::equals);
+    /** Returns the SQLSTATE of a result of {@link #createErrorResult}, or {@code ok}. */
+    static String getEnding(ClientResult result) {
+        return result.rowCount() == 0 && !result.rows().isEmpty()
+                ? String.valueOf(result.rows().getFirst().getFirst()).substring(ERROR_PREFIX.length())
+                : "ok";
     }
 
     private static boolean hasPrefix(Sql statement, String... prefixes) {

@@ -15,13 +15,17 @@ import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** Sends one submission once, and collects its results and notices. */
 final class SubmissionSender {
     static final String COMMIT_TIMESTAMP = "tidemark.commit_timestamp";
     private static final String READ_TIMESTAMP = "tidemark.read_timestamp";
     private static final String COMMIT_NOTICE_PREFIX = "committed at timestamp ";
+    private static final Set<String> REPLAYED_REFUSALS = Set.of("25001", "42703", "54000");
 
     private final ClientSession session;
     private final List<String> setupStatements;
@@ -109,6 +113,7 @@ final class SubmissionSender {
         Sql last = statements.getLast();
         boolean commits = submission.operation().kind().commitsOnSuccess();
         boolean joinsCommit = commits
+                && submission.operation().kind() != Kind.INTERRUPTED_COMMIT
                 && submission.commitDelay().isZero()
                 && !CopyStatements.isCopy(last)
                 && !Statements.isRecoverable(last);
@@ -172,13 +177,46 @@ final class SubmissionSender {
         }
         executePipeline(Sql.of("SAVEPOINT recovery"));
         try {
-            return executePipeline(prepareText(statement));
+            return Interruption.parseComment(statement) instanceof Interruption interruption
+                    ? executeWithInterruption(prepareText(statement), interruption)
+                    : executePipeline(prepareText(statement));
         } catch (SQLException e) {
-            if (!String.valueOf(e.getSQLState()).startsWith("23")) {
+            if (!continuesAfter(statement, String.valueOf(e.getSQLState()))) {
                 throw e;
             }
             executePipeline(Sql.of("ROLLBACK TO SAVEPOINT recovery"));
             return List.of(Statements.createErrorResult(e.getSQLState()));
+        }
+    }
+
+    private boolean continuesAfter(Sql statement, String sqlState) {
+        if (sqlState.equals("57014")) {
+            return Interruption.parseComment(statement) != null;
+        }
+        return sqlState.startsWith("23")
+                || (submission.operation().kind() == Kind.INTERRUPTED_COMMIT
+                        && (Interruption.SQL_STATES.contains(sqlState) || REPLAYED_REFUSALS.contains(sqlState)));
+    }
+
+    private List<ClientResult> executeWithInterruption(Sql statement, Interruption interruption) throws SQLException {
+        if (!interruption.isCancelRequest()) {
+            executePipeline(Sql.of("SET LOCAL statement_timeout = " + interruption.delayMillis()));
+            List<ClientResult> ownResults = executePipeline(statement);
+            executePipeline(Sql.of("SET LOCAL statement_timeout = 0"));
+            return ownResults;
+        }
+        PGConnection connection = session.connectToAnyHost().unwrap(PGConnection.class);
+        FutureTask<?> cancelRequest = new FutureTask<>(() -> {
+            Thread.sleep(interruption.delayMillis());
+            connection.cancelQuery();
+            return connection;
+        });
+        Thread thread = Thread.startVirtualThread(cancelRequest);
+        try {
+            return executePipeline(statement);
+        } finally {
+            // The request must not reach a later statement.
+            Uninterruptibles.joinUninterruptibly(thread);
         }
     }
 

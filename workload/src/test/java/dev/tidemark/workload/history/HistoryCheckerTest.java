@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants one anomaly at a time in a short history in which account 1 starts with a balance of 100. */
@@ -24,6 +25,8 @@ class HistoryCheckerTest {
     private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
     private static final Sql READ_VIEW = Sql.of("SELECT total FROM history_totals");
     private static final ClientResult ONE_ROW = ClientResult.ofRowCount(1);
+    private static final HistoryEvent INSERT_DOCK =
+            createCommit(11, Sql.of("INSERT INTO history_docks (id, quantity, carrier) VALUES (1, 1, 1)"), ONE_ROW);
 
     @Test
     void acceptsSerialHistoryAddedOutOfOrder() throws SQLException {
@@ -158,19 +161,72 @@ class HistoryCheckerTest {
 
     @Test
     void onlyConcurrentDdlExplainsAbortedWriteThatViolatesConstraint() throws SQLException {
-        HistoryEvent insertion =
-                createCommit(11, Sql.of("INSERT INTO history_docks (id, quantity) VALUES (1, 1)"), ONE_ROW);
-        Sql ddl = Sql.of("ALTER TABLE history_docks ALTER COLUMN quantity DROP NOT NULL");
-        HistoryEvent concurrentDdl = createCommit(20, ddl, ClientResult.ofRowCount(0));
-        HistoryEvent laterDdl = createCommit(30, ddl, ClientResult.ofRowCount(0));
-        Response updatedOneRow = new Response.UntimedRead(List.of(ONE_ROW), 25);
-        HistoryEvent nullWrite = createEvent(15, Sql.of("UPDATE history_docks SET quantity = NULL"), updatedOneRow);
-        HistoryEvent wrongRowCount = createEvent(15, Sql.of("DELETE FROM history_docks WHERE id = 2"), updatedOneRow);
+        HistoryEvent constraint = createDdl(12, SchemaChanger.CARRIER_NOT_NULL.applyStatement());
+        String ddl = SchemaChanger.CARRIER_NOT_NULL.revertStatement();
+        Sql write = Sql.of("UPDATE history_docks SET carrier = NULL WHERE id = ?", 1);
+        HistoryEvent nullWrite = createAbort(List.of(write, READ), ONE_ROW, createRow(100));
+        HistoryEvent wrongRowCount = createAbort(List.of(write), ClientResult.ofRowCount(2));
+        HistoryEvent wrongLaterRead = createAbort(List.of(write, READ), ONE_ROW, createRow(101));
+        HistoryEvent unrelatedDdl = createDdl(20, SchemaChanger.CAPACITY_CHECK.applyStatement());
+        HistoryEvent wrongDeletion = createAbort(List.of(Sql.of("DELETE FROM history_docks WHERE id = 2")), ONE_ROW);
 
-        assertThat(findViolations(insertion, nullWrite, concurrentDdl)).isEmpty();
-        assertThat(findViolations(insertion, nullWrite)).containsExactly("snapshot_result");
-        assertThat(findViolations(insertion, nullWrite, laterDdl)).containsExactly("snapshot_result");
-        assertThat(findViolations(insertion, wrongRowCount, concurrentDdl)).containsExactly("snapshot_result");
+        assertThat(findViolations(INSERT_DOCK, constraint, nullWrite, createDdl(20, ddl)))
+                .isEmpty();
+        assertThat(List.of(
+                        findViolations(INSERT_DOCK, constraint, nullWrite),
+                        findViolations(INSERT_DOCK, constraint, nullWrite, createDdl(30, ddl)),
+                        findViolations(INSERT_DOCK, constraint, nullWrite, unrelatedDdl),
+                        findViolations(INSERT_DOCK, constraint, wrongDeletion, createDdl(20, ddl)),
+                        findViolations(INSERT_DOCK, constraint, wrongRowCount, createDdl(20, ddl)),
+                        findViolations(INSERT_DOCK, constraint, wrongLaterRead, createDdl(20, ddl))))
+                .containsOnly(Set.of("snapshot_result"));
+    }
+
+    @Test
+    void addedConstraintExplainsOnlyTheErrorOfWriteThatViolatesIt() throws SQLException {
+        HistoryEvent ddl = createDdl(20, SchemaChanger.CAPACITY_CHECK.applyStatement());
+        String write = "UPDATE history_docks SET quantity = ? WHERE id = ?";
+        ClientResult error = Statements.createErrorResult("23514");
+        HistoryEvent violation = createAbort(List.of(Sql.of(write, 490, 1)), error);
+
+        assertThat(findViolations(INSERT_DOCK, violation, ddl)).isEmpty();
+        assertThat(List.of(
+                        findViolations(INSERT_DOCK, violation),
+                        findViolations(INSERT_DOCK, createAbort(List.of(Sql.of(write, 5, 1)), error), ddl),
+                        findViolations(INSERT_DOCK, createAbort(List.of(Sql.of(write, 490, 2)), error), ddl)))
+                .containsOnly(Set.of("snapshot_result"));
+    }
+
+    @Test
+    void detectsEffectOfInterruptedStatementAndLossOfEarlierOne() throws SQLException {
+        HistoryEvent commit = createTransaction(
+                20,
+                10,
+                List.of(ADD_TEN, Statements.markRecoverable(ADD_TEN)),
+                createRow(110),
+                Statements.createErrorResult("57014"));
+
+        assertThat(findViolations(commit, createRead(30, READ, 110))).isEmpty();
+        assertThat(findViolations(commit, createRead(30, READ, 100))).containsExactly("read_result");
+        assertThat(findViolations(commit, createRead(30, READ, 120))).containsExactly("read_result");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "25001|DROP INDEX history_batches_amount",
+                "54000|UPDATE history_batches SET payload = " + BatchTransactions.OVERSIZED_VALUE
+            })
+    void requiresRefusalInsideTransaction(String sqlState, String text) throws SQLException {
+        List<Sql> statements = List.of(
+                Sql.of("INSERT INTO history_batches VALUES (1, 1, '')"), Statements.markRecoverable(Sql.of(text)));
+
+        assertThat(findViolations(
+                        createTransaction(20, 10, statements, ONE_ROW, Statements.createErrorResult(sqlState))))
+                .isEmpty();
+        assertThat(findViolations(createTransaction(20, 10, statements, ONE_ROW, ONE_ROW)))
+                .containsExactly("write_result");
     }
 
     @Test
@@ -202,13 +258,15 @@ class HistoryCheckerTest {
 
     /** Returns a transaction that was open from 15 to 25, and read the table and then the view. */
     private static HistoryEvent createAbort(long balance, long total) {
-        return new HistoryEvent(
-                "id",
-                15,
-                15,
-                15,
-                List.of(READ, READ_VIEW),
-                new Response.UntimedRead(List.of(createRow(balance), createRow(total)), 25));
+        return createAbort(List.of(READ, READ_VIEW), createRow(balance), createRow(total));
+    }
+
+    private static HistoryEvent createAbort(List<Sql> statements, ClientResult... results) {
+        return new HistoryEvent("id", 15, 15, 15, statements, new Response.UntimedRead(List.of(results), 25));
+    }
+
+    private static HistoryEvent createDdl(long timestamp, String text) {
+        return createCommit(timestamp, Sql.of(text), ClientResult.ofRowCount(0));
     }
 
     private static Set<String> findViolations(HistoryEvent... events) throws SQLException {
