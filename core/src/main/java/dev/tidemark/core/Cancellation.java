@@ -26,7 +26,12 @@ public final class Cancellation {
 
     public void cancel(SqlError error) {
         reason = error;
-        waiters.forEach(waiter -> waiter.completeExceptionally(SqlException.createAbort(error)));
+        for (CompletableFuture<?> waiter : waiters) {
+            // The statement can end during this loop, and a waiter from after the reset belongs to the next one.
+            if (reason instanceof SqlError current) {
+                waiter.completeExceptionally(SqlException.createAbort(current));
+            }
+        }
     }
 
     /** Ends the cancellation, for the next statement of a session. Cursors and dataflows of earlier ones can then continue. */

@@ -292,7 +292,10 @@ class ReplicaBehaviorTest {
         assertThat(DamageReportCheck.takeReports()).isEmpty();
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(0, 1));
         applyEntry();
-        assertThat(DamageReportCheck.takeReports()).singleElement().asString().contains("a row that is not stored");
+        assertThat(DamageReportCheck.takeReports())
+                .singleElement()
+                .asString()
+                .contains("may be damaged", "a row that is not stored");
         StoredTable table = replica.getReplica().resolveTable(ITEMS_ID);
 
         assertThat(table.applyChanges(TestSchema.createDeletions(1, 2), log.getNextTimestamp()))

@@ -1,6 +1,7 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.workload.client.Backoff;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ClientSession;
 import dev.tidemark.workload.client.Sql;
@@ -184,8 +185,25 @@ final class SubmissionSender {
             if (!continuesAfter(statement, String.valueOf(e.getSQLState()))) {
                 throw e;
             }
-            executePipeline(Sql.of("ROLLBACK TO SAVEPOINT recovery"));
+            rollBackStatement(statement);
             return List.of(Statements.createErrorResult(e.getSQLState()));
+        }
+    }
+
+    /** The timeout of {@code statement} stays set until the rollback, which can exceed it too. */
+    private void rollBackStatement(Sql statement) throws SQLException {
+        boolean hasTimeout = Interruption.parseComment(statement) instanceof Interruption interruption
+                && !interruption.isCancelRequest();
+        Backoff backoff = new Backoff(socketTimeout);
+        while (true) {
+            try {
+                executePipeline(Sql.of("ROLLBACK TO SAVEPOINT recovery"));
+                return;
+            } catch (SQLException e) {
+                if (!hasTimeout || !"57014".equals(e.getSQLState()) || !backoff.awaitNextAttempt()) {
+                    throw e;
+                }
+            }
         }
     }
 
