@@ -413,14 +413,13 @@ class DataflowCostTest {
         }
     }
 
-    /** New sort keys in the middle need all rows in memory, so {@code changesKeys} raises the limit. The rows spill first in each case. */
     @ParameterizedTest
     @CsvSource({"false, true", "true, false", "true, true"})
     void spilledOrdinalsCatchUp(boolean isSorted, boolean changesKeys) {
         database.setLimits(new DataflowLimits(
                 pool.openContext(Cancellation::new, 0),
                 FakeDatabase.EXECUTORS,
-                isSorted && changesKeys ? MEMORY_LIMIT_BYTES : SPILL_LIMIT_BYTES,
+                SPILL_LIMIT_BYTES,
                 1000,
                 1000,
                 8,

@@ -2,13 +2,17 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.operator.SpilledSlots.Slot;
 import dev.tidemark.dataflow.sort.ExternalSort;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.SortKey;
@@ -24,6 +28,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +38,17 @@ import org.jspecify.annotations.Nullable;
  * renumbered in the same way. When that affects many rows, all rows are renumbered once with a free number after each, so that later
  * changes cost work in proportion to the new rows, and not to the whole input.
  *
- * <p>A load that outgrows its memory spills. Spilled rows can be removed, replaced by rows with the same sort key, and followed by new last
- * rows. Any other new row needs its neighbors, and moves all rows back to memory.
+ * <p>A load that outgrows its memory moves its rows and free numbers to {@link SpilledSlots}, where they stay.
  */
 record AscendingOrdinalNode(
         Node input, List<SortKey> order, @Nullable Integer sequenceId, int inputWidth) implements Node {
     private static final int ENTRY_BYTES = 200;
 
-    /** The most rows that one change of the input renumbers before gaps are created. */
+    /** The most rows that one change of the input renumbers before gaps are created, besides {@link #SHIFTS_PER_NEW_ROW}. */
     private static final int MAX_SHIFTED_ROW_COUNT = 1024;
+
+    /** With few distinct keys, such as the branches of a UNION ALL, a new row shifts one row per greater key and needs no gaps. */
+    private static final int SHIFTS_PER_NEW_ROW = 4;
 
     private static final Comparator<NumberedRow> BY_KEY_AND_NUMBER =
             Comparator.comparing(NumberedRow::sortKey).thenComparingLong(NumberedRow::number);
@@ -61,6 +68,10 @@ record AscendingOrdinalNode(
     private record NumberedRow(Bytes sortKey, long number, Bytes encodedRow) {
         Update toUpdate(long diff) {
             return new Update(decodeRow().concat(Row.of(number)), diff);
+        }
+
+        Slot toSlot() {
+            return new Slot(sortKey, number, decodeRow());
         }
 
         Row decodeRow() {
@@ -91,14 +102,11 @@ record AscendingOrdinalNode(
         private final Queue<NumberedRow> unnumberedRows = new PriorityQueue<>(BY_KEY_AND_NUMBER);
         private final LongSortedSet freeNumbers = new LongRBTreeSet();
 
-        /** The account of the rows in memory, and of {@link #vacancies}. */
+        /** The account of the rows in memory. */
         private final Execution memory;
 
         /** While it is present it has all rows, and {@link #numberedRows} is empty. */
-        private @Nullable SpilledOrdinals spilled;
-
-        /** The sort keys and numbers of the rows that were removed from {@link #spilled}. */
-        private final NavigableSet<NumberedRow> vacancies = new TreeSet<>(BY_KEY_AND_NUMBER);
+        private @Nullable SpilledSlots spilled;
 
         /** The greatest sort key and number that {@link #spilled} has had, and the greatest number of a lesser key. */
         private Bytes lastKey = Bytes.EMPTY;
@@ -106,7 +114,7 @@ record AscendingOrdinalNode(
         private long maxNumber;
         private long lastLowerBound;
         private long counter;
-        private int shiftedRowCount;
+        private long shiftedRowCount;
 
         AscendingOrdinalOperator(Execution execution) {
             this.execution = execution;
@@ -116,26 +124,24 @@ record AscendingOrdinalNode(
 
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-            return execution.mapUpdates(source.loadRows(keys, timestamp), (update, output) -> {
-                if (tryForwardError(update, output)) {
-                    return;
-                }
-                for (long remaining = update.diff(); remaining > 0; remaining--) {
-                    NumberedRow row = createRow(update.row());
-                    if (row.sortKey().compareTo(lastKey) < 0) {
-                        restoreRows();
-                    }
-                    long number = sequenceId == null
-                            ? ++counter
-                            : execution
-                                    .getEnvironment()
-                                    .allocateSequenceValue(sequenceId, update.row(), getLowerBound(row));
-                    output.add(addRow(row.withNumber(number)));
-                    if (spilled == null && freeNumbers.isEmpty() && memory.shouldSpill()) {
-                        spillRows();
-                    }
-                }
-            });
+            return execution.mapUpdates(
+                    OrdinalNode.splitMultiplicities(source.loadRows(keys, timestamp), inputWidth), (update, output) -> {
+                        if (tryForwardError(update, output)) {
+                            return;
+                        }
+                        for (long remaining = update.diff(); remaining > 0; remaining--) {
+                            NumberedRow row = createRow(update.row());
+                            long number = sequenceId == null
+                                    ? ++counter
+                                    : execution
+                                            .getEnvironment()
+                                            .allocateSequenceValue(sequenceId, update.row(), getLowerBound(row));
+                            output.add(addRow(row.withNumber(number)));
+                            if (spilled == null && freeNumbers.isEmpty() && memory.shouldSpill()) {
+                                spillRows();
+                            }
+                        }
+                    });
         }
 
         private void spillRows() {
@@ -143,29 +149,12 @@ record AscendingOrdinalNode(
             lastKey = last.sortKey();
             maxNumber = last.number();
             lastLowerBound = getLowerBound(last);
-            SpilledOrdinals target = new SpilledOrdinals(execution);
+            SpilledSlots target = new SpilledSlots(execution, this::encodeSortKey);
             spilled = target;
             memory.close();
             rowsByEncoding.clear();
-            numberedRows.forEach(row -> target.addOrdinal(row.decodeRow(), row.number()));
+            numberedRows.forEach(row -> target.addSlot(row.toSlot()));
             numberedRows.clear();
-        }
-
-        private void restoreRows() {
-            if (spilled != null) {
-                try (SpilledOrdinals rows = spilled) {
-                    spilled = null;
-                    for (NumberedRow vacancy : vacancies) {
-                        freeNumbers.add(vacancy.number());
-                        memory.reserveBytes(-vacancy.estimateBytes());
-                    }
-                    vacancies.clear();
-                    rows.visitOrdinals((row, number) -> {
-                        execution.getEnvironment().getCancellation().throwIfCancelled();
-                        indexRow(createRow(row).withNumber(number));
-                    });
-                }
-            }
         }
 
         @Override
@@ -176,7 +165,9 @@ record AscendingOrdinalNode(
                     changes,
                     () -> Cursors.concatenate(List.of(
                             execution.mapUpdates(
-                                    UpdateCursor.of(execution.consolidateUpdates(changes)), this::applyChange),
+                                    OrdinalNode.splitMultiplicities(
+                                            UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth),
+                                    this::applyChange),
                             Cursors.flatten(this::numberNextRow, () -> {}))));
         }
 
@@ -194,13 +185,10 @@ record AscendingOrdinalNode(
             }
             for (long remaining = update.diff(); remaining > 0; remaining--) {
                 unnumberedRows.add(createRow(update.row()));
+                shiftedRowCount -= SHIFTS_PER_NEW_ROW;
             }
             if (spilled != null && update.diff() < 0) {
-                Bytes sortKey = encodeSortKey(update.row());
-                for (long number : spilled.removeOrdinals(update.row(), -update.diff())) {
-                    NumberedRow vacancy = new NumberedRow(sortKey, number, Bytes.EMPTY);
-                    memory.reserveBytes(vacancy.estimateBytes());
-                    vacancies.add(vacancy);
+                for (long number : spilled.removeRows(update.row(), -update.diff())) {
                     output.add(new Update(update.row().concat(Row.of(number)), -1));
                 }
                 return;
@@ -219,22 +207,15 @@ record AscendingOrdinalNode(
             if (unnumberedRows.isEmpty()) {
                 return null;
             }
-            if (shiftedRowCount > MAX_SHIFTED_ROW_COUNT && freeNumbers.size() < numberedRows.size() / 2) {
+            if (spilled instanceof SpilledSlots slots) {
+                return needsGaps(slots.getFreeCount(), slots.getRowCount())
+                        ? renumberSpilledRows(slots)
+                        : UpdateCursor.of(numberSpilledRows(slots));
+            }
+            if (needsGaps(freeNumbers.size(), numberedRows.size())) {
                 return renumberWithGaps();
             }
             NumberedRow row = unnumberedRows.remove();
-            if (spilled != null) {
-                NumberedRow vacancy = vacancies.ceiling(row.withNumber(Long.MIN_VALUE));
-                if (vacancy != null && vacancy.sortKey().equals(row.sortKey())) {
-                    vacancies.remove(vacancy);
-                    memory.reserveBytes(-vacancy.estimateBytes());
-                    return UpdateCursor.of(List.of(addRow(row.withNumber(vacancy.number()))));
-                }
-                if (row.sortKey().compareTo(lastKey) >= 0) {
-                    return UpdateCursor.of(List.of(addRow(row.withNumber(findFreeNumber(maxNumber)))));
-                }
-                restoreRows();
-            }
             List<Update> output = new ArrayList<>(2);
             NumberedRow successor = numberedRows.higher(row.withNumber(Long.MAX_VALUE));
             long number = findFreeNumber(getLowerBound(row));
@@ -246,6 +227,78 @@ record AscendingOrdinalNode(
             }
             output.add(addRow(row.withNumber(number)));
             return UpdateCursor.of(output);
+        }
+
+        private boolean needsGaps(long freeCount, long rowCount) {
+            return shiftedRowCount > MAX_SHIFTED_ROW_COUNT && freeCount < rowCount / 2;
+        }
+
+        /** Numbers at least the first of {@link #unnumberedRows}: with free slots of its key, or else with the slots that follow its key. */
+        private List<Update> numberSpilledRows(SpilledSlots slots) {
+            Bytes sortKey = unnumberedRows.element().sortKey();
+            List<Update> output = fillSlots(slots, slots.iterateFreeSlots(sortKey));
+            if (output.isEmpty() && sortKey.compareTo(lastKey) < 0) {
+                output = fillSlots(slots, slots.iterateSlotsAfter(sortKey));
+            }
+            return output.isEmpty() ? List.of(addRow(unnumberedRows.remove().withNumber(drawNumber()))) : output;
+        }
+
+        /** Moves the first of {@link #unnumberedRows} into each of {@code candidates} while that keeps the order, and queues the rows that they displace. */
+        private List<Update> fillSlots(SpilledSlots slots, Iterator<Slot> candidates) {
+            List<Slot> takenSlots = new ArrayList<>();
+            List<NumberedRow> movedRows = new ArrayList<>();
+            long movedBytes = 0;
+            long maxBytes =
+                    Math.min(UpdateBatch.MAX_BYTES, execution.getLimits().sortRunBytes());
+            while (movedBytes < maxBytes && !unnumberedRows.isEmpty() && candidates.hasNext()) {
+                Slot slot = candidates.next();
+                int comparison = unnumberedRows.element().sortKey().compareTo(slot.sortKey());
+                if (comparison > 0 || (comparison == 0 && slot.row() != null)) {
+                    break;
+                }
+                takenSlots.add(slot);
+                movedRows.add(unnumberedRows.remove().withNumber(slot.number()));
+                movedBytes += movedRows.getLast().estimateBytes();
+                if (slot.row() instanceof Row row) {
+                    NumberedRow displaced = createRow(row);
+                    unnumberedRows.add(displaced);
+                    movedBytes += displaced.estimateBytes();
+                    shiftedRowCount++;
+                }
+            }
+            List<Update> output = new ArrayList<>();
+            for (Slot slot : takenSlots) {
+                slots.removeSlot(slot);
+                if (slot.row() != null) {
+                    output.add(slot.toUpdate(-1));
+                }
+            }
+            movedRows.forEach(row -> output.add(addRow(row)));
+            return output;
+        }
+
+        /** As {@link #renumberWithGaps}, from {@code previous} into new slots. */
+        private UpdateCursor renumberSpilledRows(SpilledSlots previous) {
+            SpilledSlots slots = new SpilledSlots(execution, this::encodeSortKey);
+            spilled = slots;
+            Iterator<Slot> reusedSlots = previous.iterateAllSlots();
+            Iterable<Slot> occupiedSlots =
+                    () -> Iterators.filter(previous.iterateAllSlots(), slot -> slot.row() != null);
+            Iterator<NumberedRow> rows = Iterators.mergeSorted(
+                    List.of(
+                            Iterators.transform(
+                                    occupiedSlots.iterator(), slot -> createRow(Objects.requireNonNull(slot.row()))),
+                            Iterables.consumingIterable(unnumberedRows).iterator()),
+                    BY_KEY_AND_NUMBER);
+            LongSupplier numbers =
+                    () -> reusedSlots.hasNext() ? reusedSlots.next().number() : drawNumber();
+            Iterator<Update> retractions = Iterators.transform(occupiedSlots.iterator(), slot -> slot.toUpdate(-1));
+            Iterator<Update> insertions = Iterators.transform(rows, row -> {
+                slots.addSlot(new Slot(row.sortKey(), numbers.getAsLong(), null));
+                return addRow(row.withNumber(numbers.getAsLong()));
+            });
+            return Cursors.withCloseAction(
+                    Cursors.fromIterator(Iterators.concat(retractions, insertions)), previous::close);
         }
 
         /** Retracts all rows, and adds them and {@link #unnumberedRows} with every second of twice as many numbers. */
@@ -277,10 +330,13 @@ record AscendingOrdinalNode(
             if (candidates.hasNext()) {
                 return candidates.nextLong();
             }
-            long number =
-                    sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
+            long number = drawNumber();
             freeNumbers.add(number);
             return number;
+        }
+
+        private long drawNumber() {
+            return sequenceId == null ? ++counter : execution.getEnvironment().allocateSequenceValue(sequenceId);
         }
 
         /** Returns the greatest number of the rows that sort strictly before {@code row}. */
@@ -308,7 +364,7 @@ record AscendingOrdinalNode(
             if (spilled == null) {
                 indexRow(row);
             } else {
-                spilled.addOrdinal(row.decodeRow(), row.number());
+                spilled.addSlot(row.toSlot());
                 memory.reserveBytes(-row.estimateBytes());
                 if (row.sortKey().compareTo(lastKey) > 0) {
                     lastKey = row.sortKey();

@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -9,8 +10,10 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends a unique number to each occurrence of a row, and retracts the same number with it. */
@@ -25,6 +28,34 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
     @Override
     public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
         input.collectInitialReads(context, reads);
+    }
+
+    /** Splits the updates of {@code input} so that each stands for at most a batch of rows, which a mapper can expand in memory. */
+    static UpdateCursor splitMultiplicities(UpdateCursor input, int inputWidth) {
+        return Cursors.flatten(
+                () -> {
+                    List<Update> batch = input.next();
+                    return batch == null
+                            ? null
+                            : batch.stream().allMatch(update -> Math.abs(update.diff()) <= Cursors.BATCH_SIZE)
+                                    ? UpdateCursor.of(batch)
+                                    : Cursors.fromIterator(Iterators.concat(Iterators.transform(
+                                            batch.iterator(), update -> splitUpdate(update, inputWidth))));
+                },
+                input::close);
+    }
+
+    private static Iterator<Update> splitUpdate(Update update, int inputWidth) {
+        if (ErrorRows.isError(update.row(), inputWidth)) {
+            return Iterators.singletonIterator(update);
+        }
+        return LongStream.iterate(
+                        Math.abs(update.diff()),
+                        remaining -> remaining > 0,
+                        remaining -> remaining - Cursors.BATCH_SIZE)
+                .mapToObj(remaining ->
+                        new Update(update.row(), Long.signum(update.diff()) * Math.min(remaining, Cursors.BATCH_SIZE)))
+                .iterator();
     }
 
     /** The numbers of the occurrences of one row, newest first. */
@@ -49,7 +80,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
 
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-            return execution.mapUpdates(source.loadRows(keys, timestamp), this::numberRows);
+            return execution.mapUpdates(
+                    splitMultiplicities(source.loadRows(keys, timestamp), inputWidth), this::numberRows);
         }
 
         @Override
@@ -58,7 +90,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             return Cursors.defer(
                     changes,
                     () -> execution.mapUpdates(
-                            UpdateCursor.of(execution.consolidateUpdates(changes)), this::numberRows));
+                            splitMultiplicities(UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth),
+                            this::numberRows));
         }
 
         private void numberRows(Update update, List<Update> output) {

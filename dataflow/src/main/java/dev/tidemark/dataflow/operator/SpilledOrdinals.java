@@ -26,6 +26,15 @@ final class SpilledOrdinals implements AutoCloseable {
 
     /** Removes the {@code count} greatest numbers of {@code row}, and returns them. */
     long[] removeOrdinals(Row row, long count) {
+        long[] ordinals = findOrdinals(row, count);
+        for (long ordinal : ordinals) {
+            addEntry(row, ordinal, -1);
+        }
+        return ordinals;
+    }
+
+    /** Returns the {@code count} greatest numbers of {@code row}. */
+    long[] findOrdinals(Row row, long count) {
         LongArrayList ordinals = new LongArrayList();
         for (MergeReader entries = store.findRows(KeyCodec.encode((long) row.hashCode())); ordinals.size() < count; ) {
             Verify.verify(entries.moveToNext(), "retraction of an absent row");
@@ -34,7 +43,6 @@ final class SpilledOrdinals implements AutoCloseable {
                 ordinals.add(entry.getLong(1));
             }
         }
-        ordinals.forEach(ordinal -> addEntry(row, ordinal, -1));
         return ordinals.toLongArray();
     }
 
@@ -45,7 +53,7 @@ final class SpilledOrdinals implements AutoCloseable {
         }
     }
 
-    private void addEntry(Row row, long ordinal, long diff) {
+    void addEntry(Row row, long ordinal, long diff) {
         store.add(KeyCodec.encodeRow(Row.of((long) row.hashCode(), ~ordinal)), Row.of(row, ordinal), diff);
     }
 
