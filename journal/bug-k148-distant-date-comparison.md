@@ -6,6 +6,7 @@
 
 **Cause.** The comparison casts the date to a timestamp.
 
-**Open.** No fix has been attempted. It needs a saturating conversion that only comparisons use, and that the upgrade's `PlanTerms` treats as the old cast.
+**Fix.** A comparison uses a cast of its own, which maps such a date to a value between the last timestamp and infinity. The upgrade's `PlanTerms` treats it as the old cast.
+A view or check that keeps its plan of an earlier release keeps that release's error, because planning it again could [refuse it](bug-k96-upgrade-refuses-valid-view.md).
 
-**Test.** `ScriptedStatementTest.dateBeyondAllTimestampsIsComparedWithThem` is expected to fail.
+**Test.** `distant-dates.sql` in `ScriptedStatementTest`.

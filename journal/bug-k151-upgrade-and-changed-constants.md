@@ -10,6 +10,9 @@ The definition `id * -(2147483648)` failed with 22003, and so did its view if th
 **Fix.** `PlannerFixes` recognizes a cast to `name`, and a pattern function that is applied to a literal or missing from the plan. The upgrade rewrites
 a view's text to `-(2147483648::bigint)` and `-(9223372036854775808::numeric)`, which keeps its meaning.
 
+That missed `substring(11::text FROM '2*(1+?1*)(1*)')` beside another `substring` that the plan still has. So a pattern with a group, an alternative or a lazy quantifier
+counts too, if the function may be called more than once.
+
 **Unchanged.** K84 was listed already. K90, K143, K144 and K147 change evaluation or storage, not stored plans. A kept plan still has the type `varchar` for `nullif` of a `varchar`:
 its values are right, and planning it again could refuse it (K96).
 

@@ -5,9 +5,12 @@
 **Symptom.** After six writes to tables of under 10 rows, a read of a materialized view with windows, full joins and a correlated subquery over another view takes about 5 s.
 Its definition takes at most 0.1 s. Release 0.3.0 has it too.
 
-**Cause.** From thread dumps and reading: the view is a chain of hidden tables. `MaintainedFragmentReader` corrects a lagging one by computing the change of its definition.
-That loads the hidden tables below it at both timestamps, and each of these loads computes its own corrections. So the work multiplies with each level, for maintainers too.
+**Cause.** From thread dumps: `MaintainedFragmentReader` corrects a lagging hidden table by computing the change of its definition without state. Each join and each
+group evaluates its inputs again at both timestamps, from the base tables, so the reads multiply with each level, for maintainers too. The correction's budget counts only rows.
 
-**Open.** No fix has been attempted. Sharing the corrections of a hidden table among the loads of one statement is the likely fix.
+**Failed attempt.** A budget of 512 reads, after which the reader evaluated the definition. Four reads after writes took 1.1, 1.1, 0.2 and 1.9 s instead of 9.1, 2.3, 2.2 and 1.1 s
+(one run on three busy cores). The test still failed, and a large view would have paid for a second evaluation, so the change was undone.
+
+**Open.** The answers are right. A fix must evaluate equal subplans once, in readers and in maintainers.
 
 **Test.** An expected failure in `KnownViewIssuesTest`.

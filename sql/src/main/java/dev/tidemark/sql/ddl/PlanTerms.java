@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
@@ -46,8 +47,9 @@ final class PlanTerms {
     record StoredColumn(int tableId, int position) {}
 
     PlanTerms(ViewDefinition view) {
-        addSubplan(view.plan());
-        List<Object> outputs = addPlan(view.plan());
+        Plan plan = normalizeCasts(view.plan());
+        addSubplan(plan);
+        List<Object> outputs = addPlan(plan);
         for (int index = 0; index < outputs.size(); index++) {
             addTerm("output " + index, List.of(outputs.get(index)));
         }
@@ -73,6 +75,13 @@ final class PlanTerms {
         return Maps.filterKeys(columnsByTerm, term -> !other.terms.contains(term)).values().stream()
                 .distinct()
                 .toList();
+    }
+
+    private static Plan normalizeCasts(Plan plan) {
+        return Plans.mapNode(
+                plan,
+                PlanTerms::normalizeCasts,
+                expression -> Expressions.rewrite(expression, Casts::toAssignmentCast));
     }
 
     private Plan addSubplan(Plan plan) {

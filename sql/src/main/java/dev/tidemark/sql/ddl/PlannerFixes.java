@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.DeferredErrors;
@@ -23,6 +24,11 @@ final class PlannerFixes {
     /** Group 1 is the function, and group 2 is present if its first argument starts with a string literal. */
     private static final Pattern REGEX_CALL = Pattern.compile(
             "(?i)\\b(substring|regexp_(?:match|replace|count|substr|split_to_array))\"?\\s*\\((?:\\w*\\(|\\s)*+(e?['$])?");
+
+    private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'");
+
+    /** A pattern without these has no group, alternative or lazy quantifier. A backslash may stand for one of them. */
+    private static final CharMatcher REGEX_CHOICES = CharMatcher.anyOf("(|?\\");
 
     private final ViewDefinition view;
     private final Set<String> textNames;
@@ -59,7 +65,7 @@ final class PlannerFixes {
 
     /** Covers release 0.3.0: subqueries, the order of rows, volatile calls, whole rows, and functions. */
     private boolean mayNeedFixOfRelease3() {
-        return StatementParser.countQueryBlocks(view.queryText()) > 1
+        return hasSubquery()
                 || hasName("lateral|full|over|order|limit|offset|fetch|array|array_agg|string_agg|regclass|zone")
                 || hasName(".*(json|random|uuid|regexp|timezone).*|to_(char|date|timestamp)|quote_.*|encode|substring")
                 || hasType(TypeKind.BPCHAR)
@@ -72,8 +78,33 @@ final class PlannerFixes {
     private boolean mayBeFolded(MatchResult textCall) {
         String name = Ascii.toLowerCase(textCall.group(1));
         return textCall.group(2) != null
+                || (hasPatternWithChoices(hasSubquery() ? 0 : textCall.start()) && mayCallRepeatedly(name))
                 || !hasExpression(node ->
                         node instanceof Expression.Call call && call.function().startsWith(name));
+    }
+
+    private boolean hasSubquery() {
+        return StatementParser.countQueryBlocks(view.queryText()) > 1;
+    }
+
+    private boolean hasPatternWithChoices(int startIndex) {
+        return STRING_LITERAL
+                .matcher(view.queryText().substring(startIndex))
+                .results()
+                .anyMatch(literal -> REGEX_CHOICES.matchesAnyOf(literal.group()));
+    }
+
+    /** Returns whether the plan may have kept one call of {@code name} and folded another. */
+    private boolean mayCallRepeatedly(String name) {
+        return hasSubquery()
+                || view.dependencyIds().stream()
+                        .anyMatch(id -> !hasOperator(node -> node instanceof Plan.Scan scan && scan.tableId() == id))
+                || REGEX_CALL
+                                .matcher(view.queryText())
+                                .results()
+                                .filter(call -> Ascii.equalsIgnoreCase(call.group(1), name))
+                                .count()
+                        > 1;
     }
 
     private static boolean isFixedExpression(Expression node) {

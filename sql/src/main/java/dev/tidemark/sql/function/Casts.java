@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastRules.Converter;
 import dev.tidemark.sql.function.CastRules.Rule;
+import dev.tidemark.sql.value.DateTimes;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.TypeModifiers;
@@ -37,6 +38,9 @@ public final class Casts {
     /** Yields a {@link PaddedText}. The other casts drop trailing spaces, also in stored plans whose target has no length. */
     private static final String PADDING_CAST = "padding_cast";
 
+    /** Converts a date for a comparison. One after all timestamps yields {@link DateTimes#END_MICROS} instead of an error. */
+    private static final String COMPARISON_CAST = "comparison_cast";
+
     private static final Converter STRIP_PADDING =
             (value, _) -> value instanceof PaddedText padded ? padded.text() : value;
 
@@ -46,13 +50,29 @@ public final class Casts {
 
     public static boolean isCast(Expression.Call call) {
         return call.function().equals(EXPLICIT_CAST)
-                || call.function().equals(ASSIGNMENT_CAST)
+                || isImplicitCast(call)
                 || call.function().equals(PADDING_CAST);
     }
 
     /** Returns whether {@code call} is a cast that resolution or an assignment inserted. */
     public static boolean isImplicitCast(Expression.Call call) {
-        return call.function().equals(ASSIGNMENT_CAST);
+        return call.function().equals(ASSIGNMENT_CAST) || call.function().equals(COMPARISON_CAST);
+    }
+
+    /** Returns {@code operand} of a comparison with an implicit cast of dates that cannot overflow. */
+    static Expression toComparisonCast(Expression operand) {
+        return operand instanceof Expression.Call call
+                        && isImplicitCast(call)
+                        && call.arguments().getFirst().type().kind() == TypeKind.DATE
+                ? new Expression.Call(COMPARISON_CAST, call.arguments(), call.type())
+                : operand;
+    }
+
+    /** Undoes {@link #toComparisonCast}, so that {@code node} can be compared with a plan of release 0.3.0 or earlier. */
+    public static Expression toAssignmentCast(Expression node) {
+        return node instanceof Expression.Call call && call.function().equals(COMPARISON_CAST)
+                ? new Expression.Call(ASSIGNMENT_CAST, call.arguments(), call.type())
+                : node;
     }
 
     /** Returns {@code expression} without the outer casts that an assignment added. */
@@ -153,9 +173,13 @@ public final class Casts {
 
     static Evaluator compileCast(Expression.Call call, Evaluator[] arguments) {
         SqlType target = call.type();
-        Converter converter = createConverter(
-                call.arguments().getFirst().type(), target, call.function().equals(PADDING_CAST));
         SqlType elementType = target.toElementType();
+        Converter converter = call.function().equals(COMPARISON_CAST)
+                ? adaptToType(createSaturatingConverter(elementType), target)
+                : createConverter(
+                        call.arguments().getFirst().type(),
+                        target,
+                        call.function().equals(PADDING_CAST));
         boolean truncates = call.function().equals(EXPLICIT_CAST);
         Converter limiter =
                 adaptToType((value, _) -> TypeModifiers.applyModifiers(value, elementType, truncates), target);
@@ -192,6 +216,21 @@ public final class Casts {
         return hasOwnPadding(target) && !keepsPadding
                 ? converter.andThen(adaptToType(STRIP_PADDING, target))
                 : converter;
+    }
+
+    private static Converter createSaturatingConverter(SqlType timestampType) {
+        Converter converter = createConverter(SqlType.DATE, timestampType, false);
+        long endDay = DateTimes.toDate(DateTimes.END_MICROS);
+        return (value, zone) -> {
+            long day = (Long) value;
+            if (day < endDay || DateTimes.isInfinite(day)) {
+                return converter.convertValue(value, zone);
+            }
+            // East of UTC, endDay starts before END_MICROS.
+            long offsetSeconds =
+                    day == endDay ? Math.max(0, DateTimes.getOffsetSeconds(DateTimes.END_MICROS, zone)) : 0;
+            return DateTimes.END_MICROS - offsetSeconds * DateTimes.MICROS_PER_SECOND;
+        };
     }
 
     private static Converter adaptToType(Converter scalarConverter, SqlType type) {

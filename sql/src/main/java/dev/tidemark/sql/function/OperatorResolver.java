@@ -226,7 +226,7 @@ public final class OperatorResolver {
     private Expression coerceForComparison(Expression operand, SqlType type) {
         return sharesRepresentation(operand.type().kind(), type.kind())
                 ? operand
-                : functions.coerceOperand(operand, type);
+                : Casts.toComparisonCast(functions.coerceOperand(operand, type));
     }
 
     private static boolean sharesRepresentation(TypeKind source, TypeKind target) {

@@ -27,7 +27,9 @@ public final class DateTimes {
 
     private static final long MIN_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long MAX_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
-    private static final long END_MICROS = LocalDate.of(294_247, 1, 1).toEpochDay() * MICROS_PER_DAY;
+
+    /** Lies between the last finite timestamp and infinity. */
+    public static final long END_MICROS = LocalDate.of(294_247, 1, 1).toEpochDay() * MICROS_PER_DAY;
 
     private DateTimes() {}
 

@@ -178,6 +178,7 @@ class ViewUpgradeTest {
             'X'; regexp_replace('abcd', 'a.*?(bcd|b)', 'X'); 'Xcd'
             'aaaa'; (REGEXP_MATCH(chr(97) || 'aaab', 'b*(a+?a*)(a*)'))[1]; 'a'
             substring(id::text, '.') || 'aa'; substring(id::text, '.') || substring(lower('AA') FROM 'b*(a+?a*)(a*)'); substring(id::text, '.') || 'a'
+            substring(id::text, '.') || '11'; substring(id::text, '.') || substring(11::text FROM '2*(1+?1*)(1*)'); substring(id::text, '.') || '1'
             'true'; true::name::text; 't'
             'true'; CAST(true AS name)::text; 't'
             id * -2147483648::bigint || '😀'::char(2); id * -(2147483648) || '😀'::char(2); id * -2147483648::bigint || '😀'::char(2)

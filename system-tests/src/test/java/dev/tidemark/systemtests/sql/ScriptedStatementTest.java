@@ -1,16 +1,10 @@
 package dev.tidemark.systemtests.sql;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import com.google.common.io.Resources;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -36,7 +30,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "parameter-types.sql, true",
         "select-lists.sql, false",
         "select-lists.sql, true",
-        "source-rows.sql, false"
+        "source-rows.sql, false",
+        "distant-dates.sql, false"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();
@@ -56,18 +51,6 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             }
         }
         differences.assertAll();
-    }
-
-    @Test
-    void dateBeyondAllTimestampsIsComparedWithThem() throws Exception {
-        try (Connection connection = cluster.connect()) {
-            expectFailure(
-                    "K148",
-                    () -> assertThatCode(() -> assertThat(readLong(
-                                            connection, "SELECT (date '5000000-01-01' > timestamp '2024-01-01')::int"))
-                                    .isOne())
-                            .doesNotThrowAnyException());
-        }
     }
 
     @Test
