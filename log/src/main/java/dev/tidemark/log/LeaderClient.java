@@ -69,7 +69,7 @@ public final class LeaderClient {
     private boolean tickScheduled;
     private volatile boolean stopsAtOverride;
     /** The term of the first leader that this client has found, or 0. */
-    private long firstTerm;
+    private volatile long firstTerm;
 
     private volatile boolean hasStopped;
 
@@ -133,6 +133,10 @@ public final class LeaderClient {
                 leader = null;
             }
         }
+    }
+
+    public long getFirstTerm() {
+        return firstTerm;
     }
 
     /** Returns whether {@link #stopAtOverride} has taken effect, so that all further calls fail. */

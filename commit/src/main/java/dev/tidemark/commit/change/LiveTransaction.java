@@ -207,6 +207,11 @@ public final class LiveTransaction implements AutoCloseable {
                 .addAll(reads);
     }
 
+    /** Makes it a conflict to change what the streamed queries of {@code earlier} have read, or still read. */
+    public void inheritStreamedReads(LiveTransaction earlier) {
+        streamedQueries.inheritReads(earlier.streamedQueries);
+    }
+
     /** Makes it a conflict to update or delete a committed row of {@code tableIds} that has been read so far. */
     public void requireReadRowsUnchanged(Set<Integer> tableIds) {
         if (tableIds.isEmpty()) {

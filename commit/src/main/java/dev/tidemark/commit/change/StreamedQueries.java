@@ -77,6 +77,16 @@ final class StreamedQueries {
         queries.addFirst(query);
     }
 
+    /** Makes any change to the reads of {@code earlier} a conflict. They are shared, because open cursors still add to them. */
+    void inheritReads(StreamedQueries earlier) {
+        queries.addAll(
+                0,
+                earlier.queries.stream()
+                        .filter(query -> !query.isAbandoned())
+                        .map(query -> new StreamedQuery(0, null, StatementContext.EMPTY, query.getReads()))
+                        .toList());
+    }
+
     /** Counts the reads of {@code query}, and widens them if there is no room for more. */
     private void limitReads(StreamedQuery query) {
         long growthBytes = query.takeReadGrowthBytes();

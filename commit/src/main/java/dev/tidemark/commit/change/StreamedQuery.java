@@ -17,7 +17,7 @@ public final class StreamedQuery {
     private final @Nullable ExecutablePlan plan;
 
     private final StatementContext context;
-    private final ReadSet reads = new ReadSet();
+    private final ReadSet reads;
     /** Present until the end of a result that needs a digest. */
     private @Nullable ResultHasher hasher;
 
@@ -34,6 +34,11 @@ public final class StreamedQuery {
 
     /** The query sees the first {@code statementIndex} statements of its transaction. */
     StreamedQuery(int statementIndex, @Nullable ExecutablePlan plan, StatementContext context) {
+        this(statementIndex, plan, context, new ReadSet());
+    }
+
+    StreamedQuery(int statementIndex, @Nullable ExecutablePlan plan, StatementContext context, ReadSet reads) {
+        this.reads = reads;
         this.statementIndex = statementIndex;
         this.plan = plan;
         this.context = context;

@@ -16,6 +16,10 @@ public final class SequencerProtocol {
     public static final Endpoint<SequencerRequest, SequencerResponse> SUBMIT =
             Endpoint.of("sequencer.submit", Lane.INTERACTIVE, SequencerRequest.class, SequencerResponse.class);
 
+    /** As {@link #SUBMIT}, for a gateway. The leader refuses it if the log may since have lost what the gateway has cached. */
+    public static final Endpoint<GatewayRequest, SequencerResponse> SUBMIT_FROM_GATEWAY = Endpoint.of(
+            "sequencer.submit-from-gateway", Lane.INTERACTIVE, GatewayRequest.class, SequencerResponse.class);
+
     /** Returns a state that includes everything committed before the call. Reads take their timestamp from it. */
     public static final Endpoint<StateRequest, StateResponse> GET_STATE =
             Endpoint.of("sequencer.get-state", Lane.INTERACTIVE, StateRequest.class, StateResponse.class);
@@ -27,6 +31,9 @@ public final class SequencerProtocol {
             Endpoint.of("sequencer.get-contended-keys", Lane.CONTROL, Empty.class, ContendedKeys.class);
 
     private SequencerProtocol() {}
+
+    /** {@code firstTerm} is that of the first leader that the gateway has used. */
+    public record GatewayRequest(long firstTerm, SequencerRequest request) {}
 
     /** The versions that the caller has. */
     public record StateRequest(long catalogVersion, long topologyVersion) {}

@@ -16,6 +16,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.log.LogStateMachine;
+import dev.tidemark.log.OverrideTerms;
 import dev.tidemark.log.ReplicatedLog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
@@ -83,6 +84,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;
         transport.register(SequencerProtocol.SUBMIT, this::submitRequest);
+        transport.register(SequencerProtocol.SUBMIT_FROM_GATEWAY, this::submitGatewayRequest);
         SequencerProtocol.READ_STATE.register(transport, replicatedLog, this::readState);
         transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
             Epoch current = epoch;
@@ -150,6 +152,13 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     public void close() {
         closed = true;
         stopLeading();
+    }
+
+    /** The refusal makes the gateway look for the leader, and so learn of the override. */
+    CompletableFuture<SequencerResponse> submitGatewayRequest(SequencerProtocol.GatewayRequest request) {
+        return !isLeading() || OverrideTerms.spansOverride(request.firstTerm(), leadingTerm)
+                ? CompletableFuture.failedFuture(LeaderClient.createNotLeaderError())
+                : submitRequest(request.request());
     }
 
     private CompletableFuture<SequencerResponse> submitRequest(SequencerRequest request) {

@@ -55,7 +55,7 @@ final class SequencerClient {
     }
 
     CompletableFuture<SequencerResponse> startCall(SequencerRequest request) {
-        return leader.call(
+        return leader.submitRequest(
                 request instanceof SequencerRequest.AppendChunk ? SUBMIT_BULK : SequencerProtocol.SUBMIT,
                 request,
                 CALL_TIMEOUT_MILLIS);

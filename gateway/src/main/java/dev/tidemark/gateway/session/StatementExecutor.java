@@ -316,6 +316,9 @@ final class StatementExecutor {
                 subscribe.plan(),
                 subscribe.catalog(),
                 compiled.planned().namedColumns(),
+                catalog -> services.planCache()
+                        .getPlan(compiled.parsed(), compiled.planned().parameterTypes(), catalog)
+                        .planned(),
                 context,
                 subscribe.snapshot(),
                 subscribe.progress(),

@@ -29,6 +29,7 @@ import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.statement.PlannedStatement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,7 @@ public final class Subscription implements UpdateCursor {
      *
      * @param catalog the catalog that {@code plan} is bound to
      * @param namedColumns the positions of the columns that the query names, by table or view
+     * @param planner plans the statement under a later catalog
      * @param startTimestamp null for the latest
      * @param endTimestamp the last timestamp to send, or null to continue until cancelled
      */
@@ -75,6 +78,7 @@ public final class Subscription implements UpdateCursor {
             Plan plan,
             Catalog catalog,
             Map<Integer, Set<Integer>> namedColumns,
+            Function<Catalog, PlannedStatement> planner,
             StatementContext context,
             boolean sendsSnapshot,
             boolean sendsProgress,
@@ -86,6 +90,7 @@ public final class Subscription implements UpdateCursor {
     private final Request request;
     private final Plan plan;
     private final PlanDependencies dependencies;
+    private final SubscriptionText text;
     private final DataflowPlan compiled;
     private final HistoryWindow window;
     private final Dataflow dataflow;
@@ -120,7 +125,8 @@ public final class Subscription implements UpdateCursor {
         this.request = request;
         Catalog catalog = request.catalog();
         dependencies = new PlanDependencies(request.namedColumns(), catalog);
-        dependencies.checkUnchanged(coordinator.getCatalog());
+        text = new SubscriptionText(request);
+        checkCatalog(coordinator.getCatalog());
         RetiredNames.checkUnchangedSince(catalog, request.namedColumns(), startTimestamp, SqlState.SNAPSHOT_TOO_OLD);
         plan = Optimizer.replan(request.plan(), catalog);
         compiled = DataflowPlan.compile(plan, catalog);
@@ -230,10 +236,15 @@ public final class Subscription implements UpdateCursor {
         startCheck = null;
     }
 
+    private void checkCatalog(Catalog catalog) {
+        dependencies.checkUnchanged(catalog);
+        text.checkMeaning(catalog);
+    }
+
     private void loadNextWindow() {
         hold.moveTo(frontier);
         long latest = coordinator.readLatestTimestamp(cancellation);
-        dependencies.checkUnchanged(coordinator.getCatalog());
+        checkCatalog(coordinator.getCatalog());
         long windowEnd = Math.min(endTimestamp, Math.max(latest, frontier + POLL_INTERVAL_MICROS));
         if (windowEnd > latest && !Plans.readsTables(plan)) {
             // No read of a replica would wait for windowEnd.
@@ -242,9 +253,10 @@ public final class Subscription implements UpdateCursor {
             return;
         }
         windowTimestamps = window.loadRange(frontier, windowEnd);
-        // Changes after the check above may follow DDL that it did not see.
-        if (window.hasChanges() && windowTimestamps.getLast() > latest) {
-            dependencies.checkUnchanged(coordinator.refreshCatalog(cancellation));
+        // Changes and progress after the check above may follow DDL that it did not see.
+        if ((window.hasChanges() || request.sendsProgress() || windowEnd == endTimestamp)
+                && windowTimestamps.getLast() > latest) {
+            checkCatalog(coordinator.refreshCatalog(cancellation));
         }
         windowNanos = 0;
     }

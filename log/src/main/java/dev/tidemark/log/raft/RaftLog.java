@@ -93,7 +93,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 stateMachine,
                 meters,
                 store,
-                new RejoinGate(transport, store, options.initialReplicas(), options.seeds(), this::createReport),
+                new RejoinGate(
+                        transport,
+                        store,
+                        options.initialReplicas(),
+                        options.seeds(),
+                        this::createReport,
+                        this::raiseTerm),
                 new FeedServer(transport, store.getLog(), this::findLeader),
                 new LeaderMonitor(transport),
                 new TruncationLimit());
@@ -246,6 +252,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         created.start();
         isServingPeers = true;
         return restriction.clusterId();
+    }
+
+    private void raiseTerm(long term) {
+        Objects.requireNonNull(replica).raiseTerm(term);
     }
 
     private void registerEndpoints() {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.base.Verify;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Bytes;
@@ -165,6 +166,21 @@ final class RaftReplica implements AutoCloseable {
             requireLeader(hasApplied && leadership.equals(confirmer.findLocallyConfirmedLeadership()));
             return leadership;
         });
+    }
+
+    /** JRaft has no method for this, but stores the term of a vote request that it refuses because of the candidate's log. */
+    void raiseTerm(long term) {
+        String peer = node.getServerId().toString();
+        node.handleRequestVoteRequest(RequestVoteRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(peer)
+                .setPeerId(peer)
+                .setTerm(term)
+                .setLastLogTerm(-1)
+                .setLastLogIndex(-1)
+                .setPreVote(false)
+                .build());
+        Verify.verify(reportTerm().term() >= term, "JRaft has not stored term %s", term);
     }
 
     TermReport reportTerm() {

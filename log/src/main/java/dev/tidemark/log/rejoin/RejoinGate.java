@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class RejoinGate implements AutoCloseable {
     private final Transport transport;
     private final ReplicaStore store;
     private final Supplier<ReplicaReport> localReport;
+    private final LongConsumer termRaiser;
     private final List<NodeAddress> seeds;
     private final Set<NodeAddress> knownNodes;
     private final CompletableFuture<VoteRestriction> admission = new CompletableFuture<>();
@@ -51,12 +53,15 @@ public final class RejoinGate implements AutoCloseable {
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
 
+    /** {@code termRaiser} durably raises the term of the replica after its admission. */
     public RejoinGate(
             Transport transport,
             ReplicaStore store,
             List<NodeAddress> initialReplicas,
             List<NodeAddress> seeds,
-            Supplier<ReplicaReport> localReport) {
+            Supplier<ReplicaReport> localReport,
+            LongConsumer termRaiser) {
+        this.termRaiser = termRaiser;
         this.transport = transport;
         this.store = store;
         this.localReport = localReport;
@@ -147,6 +152,10 @@ public final class RejoinGate implements AutoCloseable {
      */
     private void applyRestriction(VoteRestriction restriction) {
         EntryId previous = floorEntry;
+        if (isOverridden && previous != null && !restriction.entry().isAtLeast(previous)) {
+            // Other nodes recognize the loss only by the term, so it must rise before an election is possible.
+            termRaiser.accept(restriction.term());
+        }
         floorEntry = previous == null ? restriction.entry() : Comparators.min(previous, restriction.entry());
         waitDecision = null;
         if (previous == null) {

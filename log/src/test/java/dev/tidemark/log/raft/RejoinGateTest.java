@@ -9,14 +9,20 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStatus;
+import dev.tidemark.log.OverrideTerms;
+import dev.tidemark.log.rejoin.ReplicaReport;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.ReplicaState;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +80,42 @@ class RejoinGateTest {
             assertThat(surviving).isEqualTo(scenario.acknowledged().subList(0, 10));
             cluster.startReplica(scenario.holder());
             assertAllReplicasHold(cluster, surviving);
+        }
+    }
+
+    @Test
+    void overrideOfAdmittedReplicasRaisesTheTerm() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            Scenario scenario = prepareScenario(cluster, DiskFault.EMPTY);
+            cluster.killReplica(scenario.lagging());
+            cluster.startReplica(scenario.lagging());
+            List<LogCluster.Replica> survivors = cluster.listOthers(scenario.holder()).stream()
+                    .map(cluster::getReplica)
+                    .toList();
+            // The holder answers the gates of the others, but sends no entry.
+            Transport holder = cluster.getNetwork().startNode(scenario.holder());
+            ReplicaReport lagging = holder.call(
+                            scenario.lagging(), ReplicaReport.ENDPOINT, Empty.INSTANCE, TIMEOUT.toMillis())
+                    .join();
+            ReplicaReport report = new ReplicaReport(
+                    new ReplicaState(
+                            scenario.holder(),
+                            lagging.state().clusterId(),
+                            lagging.state().term(),
+                            null,
+                            false),
+                    new EntryId(lagging.lastEntry().term(), lagging.lastEntry().index() + 100),
+                    lagging.membership(),
+                    false);
+            holder.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(report));
+            survivors.forEach(replica -> replica.log().awaitClusterId().join());
+            cluster.getNetwork().stopNode(scenario.holder());
+            survivors.forEach(replica -> replica.log().overrideRejoinGate());
+
+            LogCluster.Replica leader = cluster.awaitConvergence();
+            assertThat(leader.stateMachine().getTimestamps())
+                    .isEqualTo(scenario.acknowledged().subList(0, 10));
+            assertThat(leader.log().getStatus().term()).isGreaterThan(OverrideTerms.GAP);
         }
     }
 

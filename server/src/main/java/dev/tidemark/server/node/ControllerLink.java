@@ -39,6 +39,7 @@ final class ControllerLink {
     private volatile @Nullable String acceptedLogId;
     private volatile Topology topology = Topology.UNINITIALIZED;
     private volatile List<NodeAddress> logReplicas;
+    private volatile boolean isAccepted;
     private volatile boolean available;
     private volatile boolean isLogReplica;
     private volatile long lastTimestamp;
@@ -70,12 +71,12 @@ final class ControllerLink {
         return logReplicas;
     }
 
-    /** Returns whether a controller has accepted this node, which it does not if its id or address is another node's. */
+    /** Returns whether a topology has listed this node. Until then, its id may still go to another node. */
     boolean isAccepted() {
-        return acceptedLogId != null;
+        return isAccepted;
     }
 
-    /** Returns the random id of the log. Call it only once {@link #isAccepted}. */
+    /** Returns the random id of the log. Call it only after a heartbeat has been answered. */
     String getLogId() {
         return Objects.requireNonNull(acceptedLogId);
     }
@@ -96,6 +97,9 @@ final class ControllerLink {
         }
         if (topology.getPartitionCount() == 0) {
             return "waiting for " + config.control().initialWorkerCount() + " workers";
+        }
+        if (!isAccepted) {
+            return "waiting for the registration of id " + config.id();
         }
         return available ? null : "a partition has no serving replica";
     }
@@ -119,6 +123,10 @@ final class ControllerLink {
             }
             available = response.available();
             acceptedLogId = response.logId();
+            // The controller refuses the heartbeat if the listed node has another address.
+            if (topology.nodes().containsKey(config.id())) {
+                isAccepted = true;
+            }
             logStatuses = List.of();
             lastResponseNanos = System.nanoTime();
             return response;

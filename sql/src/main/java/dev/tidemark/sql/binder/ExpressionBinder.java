@@ -58,8 +58,12 @@ final class ExpressionBinder {
                 scope.getMacroArguments() instanceof List<Expression> arguments
                         ? arguments.get(parameter.index())
                         : context.createParameter(parameter.index());
-            case ExpressionNode.ColumnReference reference ->
-                context.noteReference(scope.resolveField(reference).column());
+            case ExpressionNode.ColumnReference reference -> {
+                if (reference.relationName() == null && scope.hasShadowedColumn(reference.name())) {
+                    context.getSchemaTracker().noteImplicitColumns(reference);
+                }
+                yield context.noteReference(scope.resolveField(reference).column());
+            }
             case ExpressionNode.Connective connective -> {
                 List<Expression> operands = connective.operands().stream()
                         .map(operand -> bindCondition(operand, connective.isConjunction() ? "AND" : "OR"))

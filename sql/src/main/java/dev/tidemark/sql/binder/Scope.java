@@ -176,6 +176,15 @@ final class Scope {
         return !findOwnFields(null, name).isEmpty();
     }
 
+    /** Returns whether several query levels have a column that the unqualified {@code name} can stand for. */
+    boolean hasShadowedColumn(String name) {
+        int levelCount = 0;
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            levelCount += scope.hasOwnColumn(name) ? 1 : 0;
+        }
+        return levelCount > 1;
+    }
+
     Field resolveField(ExpressionNode.ColumnReference reference) {
         String relationName = reference.relationName();
         for (Scope scope = this; scope != null; scope = scope.parent) {

@@ -28,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * What the plan of a view computes from which stored columns, as a set of terms. A term is a column of a table, or the hash of an
  * operation and of the terms of its operands. The set does not depend on access paths, projections or the order of joins.
  */
-final class PlanTerms {
+public final class PlanTerms {
     private static final List<String> OBJECT_FUNCTIONS = List.of("json_build_object", "jsonb_build_object", "json_row");
     private static final int MAX_OPERAND_COLUMN_COUNT = 32;
 
     private final Set<Object> terms = new HashSet<>();
+    private final Set<Object> outputTerms = new HashSet<>();
 
     /** The subplans without their access paths and storage. Unlike the terms, they tell any two meanings apart, but depend on the order of joins. */
     private final Set<Plan> subplans = new HashSet<>();
@@ -47,12 +48,27 @@ final class PlanTerms {
     record StoredColumn(int tableId, int position) {}
 
     PlanTerms(ViewDefinition view) {
-        Plan plan = normalizeCasts(view.plan());
+        this(view.plan());
+    }
+
+    private PlanTerms(Plan original) {
+        Plan plan = normalizeCasts(original);
         addSubplan(plan);
         List<Object> outputs = addPlan(plan);
+        outputTerms.addAll(outputs);
         for (int index = 0; index < outputs.size(); index++) {
-            addTerm("output " + index, List.of(outputs.get(index)));
+            outputTerms.add(addTerm("output " + index, List.of(outputs.get(index))));
         }
+    }
+
+    /** Returns whether two plans of one text have the same terms, apart from their outputs if a {@code *} has changed their number. */
+    public static boolean haveSameTerms(Plan first, Plan second) {
+        PlanTerms left = new PlanTerms(first);
+        PlanTerms right = new PlanTerms(second);
+        return first.types().size() == second.types().size()
+                ? left.countDifferences(right) == 0
+                : Sets.union(left.outputTerms, right.outputTerms)
+                        .containsAll(Sets.symmetricDifference(left.terms, right.terms));
     }
 
     /** Returns the number of terms that only one of the two plans has. */

@@ -55,7 +55,8 @@ public sealed interface Action {
             boolean snapshot,
             boolean progress,
             @Nullable Expression asOf,
-            @Nullable Expression upTo)
+            @Nullable Expression upTo,
+            boolean dependsOnColumnLists)
             implements Action {}
 
     record Ddl(DdlPlan plan) implements Action {}

@@ -56,9 +56,9 @@ final class DataStatementPlanner {
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
         Map<Integer, Set<Integer>> namedColumns = context.getNamedColumns();
-        if (statement instanceof DataStatement.Subscribe subscribe) {
+        if (action instanceof Action.Subscribe subscribe) {
             // Its retractions must match rows that were sent under an earlier catalog.
-            if (!subscribe.snapshot() && context.getSchemaTracker().dependsOnColumnLists(subscribe.query())) {
+            if (!subscribe.snapshot() && subscribe.dependsOnColumnLists()) {
                 namedColumns.values().forEach(positions -> positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION));
             }
             for (int tableId : context.getSchemaTracker().getReferences().wholeRowTableIds()) {
@@ -130,7 +130,8 @@ final class DataStatementPlanner {
                         subscribe.snapshot(),
                         subscribe.progress(),
                         bindTimestamp(subscribe.asOf(), "AS OF"),
-                        bindTimestamp(subscribe.upTo(), "UP TO"));
+                        bindTimestamp(subscribe.upTo(), "UP TO"),
+                        context.getSchemaTracker().dependsOnColumnLists(subscribe.query()));
             }
         };
     }

@@ -96,6 +96,38 @@ class MembershipTest {
     }
 
     @Test
+    void onlyOneOfTwoNodesThatJoinWithTheSameIdAcceptsSessions() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.start(List.of(Set.of(Role.LOG), Set.of(Role.GATEWAY), Set.of(Role.WORKER)), false)) {
+            cluster.killNodes(1, 2, 3);
+            for (int nodeId : List.of(1, 2, 3)) {
+                cluster.wipeNode(nodeId);
+            }
+            cluster.getLocalCluster().addNode(4, Set.of(Role.GATEWAY));
+            cluster.getLocalCluster().applyOverrides(List.of(SettingOverride.parse("4:id=2")));
+            for (int nodeId : List.of(1, 2, 4)) {
+                cluster.launchNode(nodeId);
+            }
+            TestCluster.waitUntil(
+                    "the controller answers both gateways", () -> countNodes(cluster, "waiting for 1 workers") == 3);
+            cluster.launchNode(3);
+            TestCluster.waitUntil(
+                    "the controller refuses one gateway", () -> countNodes(cluster, "id 2 belongs to") == 1);
+
+            boolean isLastRefused = cluster.describeNodes().getLast().detail().contains("id 2 belongs to");
+            cluster.connect(isLastRefused ? 2 : 4).close();
+            assertThatThrownBy(() -> cluster.connect(isLastRefused ? 4 : 2).close())
+                    .hasFieldOrPropertyWithValue("SQLState", "57P03");
+        }
+    }
+
+    private static long countNodes(TestCluster cluster, String detail) {
+        return cluster.describeNodes().stream()
+                .filter(node -> node.detail().contains(detail))
+                .count();
+    }
+
+    @Test
     void stopsAWorkerWhoseLogWasFoundedAgain() throws Exception {
         try (TestCluster cluster = TestCluster.start(Layout.assignRoles(2, 1, 1, 1), false)) {
             LocalNode worker = cluster.getLocalCluster().getNode(1);

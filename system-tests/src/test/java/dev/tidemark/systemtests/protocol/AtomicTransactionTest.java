@@ -253,6 +253,25 @@ class AtomicTransactionTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo(commits ? "-1=8 0=0" : "-1=0 0=1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"UPDATE t SET v = 0 WHERE id = 200000, false", "SELECT 1, true"})
+    void validatesWhatACursorReadsAfterTheRollbackOfALargeWrite(String concurrentStatement, boolean commits) {
+        observer.runQuery("DROP TABLE IF EXISTS cursor_keys; CREATE TABLE cursor_keys (id int PRIMARY KEY)");
+        observer.runQuery(
+                "INSERT INTO cursor_keys SELECT generate_series(1, 200000); INSERT INTO t VALUES (200000, 10)");
+        assertThat(
+                        client.runQuery(
+                                "BEGIN; DECLARE c CURSOR FOR SELECT k.id, v FROM cursor_keys k LEFT JOIN t ON t.id = k.id; FETCH 1 FROM c; SAVEPOINT s"))
+                .doesNotContain("E(");
+        client.runQuery("INSERT INTO cursor_keys SELECT -generate_series(1, "
+                + (Limits.MAX_READABLE_WRITE_ROWS + LARGE_ROW_COUNT) + ")");
+        assertThat(client.runQuery("ROLLBACK TO s; FETCH ALL FROM c; " + formatInsert(-1)))
+                .endsWith("C(INSERT 0 1) Z(T)");
+        observer.runQuery(concurrentStatement);
+
+        assertThat(client.runQuery("COMMIT")).isEqualTo(commits ? COMMITTED : ABORTED);
+    }
+
     @Test
     void runsMoreStatementsThanCommitRequestHolds() {
         observer.runQuery(LARGE_INSERT);

@@ -207,6 +207,7 @@ class CatalogChangeTest extends ThreeNodeFixture {
             strings = {
                 "SELECT to_jsonb(q) FROM (SELECT * FROM racks) q",
                 "SELECT id FROM racks NATURAL JOIN (SELECT 1 AS id, 5 AS dock) q",
+                "SELECT 1 FROM (SELECT 5 AS dock) q WHERE EXISTS (SELECT FROM racks WHERE dock > 4)",
                 "SELECT b FROM racks r(a, b)"
             })
     void subscriptionDoesNotResumeWithOtherImplicitColumns(String query) throws SQLException {
@@ -222,6 +223,49 @@ class CatalogChangeTest extends ThreeNodeFixture {
         assertThat(listRows(session, "SUBSCRIBE (" + query + ")" + range)).hasSameSizeAs(listRows(session, query));
         assertThat(listRows(session, "SUBSCRIBE racks WITH (snapshot false)" + range))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT count(*) FROM routes | ALTER TABLE routes RENAME TO old_routes; ALTER TABLE trucks RENAME TO routes | true
+            SELECT dock, lane FROM routes | ALTER TABLE routes RENAME dock TO x; ALTER TABLE routes RENAME lane TO dock; ALTER TABLE routes RENAME x TO lane | true
+            SELECT dock FROM routes | ALTER TABLE routes RENAME dock TO x; ALTER TABLE routes ADD dock int | true
+            SELECT * FROM routes NATURAL JOIN trucks | ALTER TABLE trucks ADD dock int, ADD x int | true
+            SELECT id FROM routes WHERE EXISTS (SELECT FROM trucks WHERE dock > 0) | ALTER TABLE trucks ADD dock int | true
+            SELECT count(*) FROM (SELECT DISTINCT * FROM routes) r | ALTER TABLE routes ADD x int | true
+            SELECT dock FROM routes | ALTER TABLE routes RENAME dock TO x | false
+            SELECT * FROM routes JOIN trucks USING (id) WHERE routes.dock > 0 | ALTER TABLE routes ADD x int; ALTER TABLE trucks ADD dock int | false
+            SELECT id FROM routes WHERE EXISTS (SELECT * FROM trucks WHERE dock > 0) | ALTER TABLE trucks ADD x int; ALTER TABLE routes ADD x int | false
+            SELECT id FROM (SELECT * FROM routes) r | ALTER TABLE routes ADD x int | false
+            SELECT id FROM routes WHERE dock = 1 OR lane = 2 | CREATE INDEX ON routes (dock); CREATE INDEX ON routes (lane); ALTER TABLE routes ADD x int | false
+            SELECT id FROM routes ORDER BY dock LIMIT 5 | ALTER TABLE routes ADD x int | false
+            SELECT * FROM routes ORDER BY dock LIMIT 5 | ALTER TABLE routes ADD x int | false
+            SELECT id, row_number() OVER (ORDER BY dock) FROM routes | ALTER TABLE routes ADD x int, DROP lane | false
+            SELECT * FROM routes UNION ALL SELECT * FROM routes WHERE dock > 1 | ALTER TABLE routes ADD x int | false
+            """)
+    void subscriptionEndsOnlyIfItsTextGetsAnotherMeaning(String query, String changes, boolean ends)
+            throws SQLException {
+        executeAll(
+                session,
+                "DROP TABLE IF EXISTS routes, old_routes, trucks",
+                "CREATE TABLE routes (id int, dock int DEFAULT 1, lane int)",
+                "CREATE TABLE trucks AS SELECT 1 AS id",
+                "INSERT INTO routes VALUES (1)");
+        try (Connection subscriber = cluster.connect(3);
+                Statement statement = subscriber.createStatement()) {
+            subscriber.setAutoCommit(false);
+            statement.setFetchSize(1);
+            statement.setQueryTimeout(20);
+            ResultSet rows = statement.executeQuery("SUBSCRIBE (" + query + ")");
+            assertThat(rows.next()).isTrue();
+            executeAll(migrator, changes.split(";"));
+            executeAll(migrator, "INSERT INTO routes VALUES (1)");
+            if (ends) {
+                assertThatThrownBy(rows::next).hasFieldOrPropertyWithValue("SQLState", "40001");
+            } else {
+                assertThat(rows.next()).isTrue();
+            }
+        }
     }
 
     private void assertFails(String sql, String sqlState) {
