@@ -11,6 +11,8 @@ public final class ByteWriter {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
+    private static final int MAX_RETAINED_BYTES = 256 << 10;
+    private static final int TRAILING_BYTES = 16 << 10;
 
     private byte[] array;
     private int length;
@@ -65,7 +67,14 @@ public final class ByteWriter {
     }
 
     public void writeString(String value) {
-        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        if (value.length() <= Utf8Chunks.MAX_UNSPLIT_LENGTH) {
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+            return;
+        }
+        int byteCount = Utf8Chunks.countBytes(value);
+        writeUnsigned(byteCount);
+        reserveLargeValue(byteCount);
+        Utf8Chunks.encodeText(value, chunk -> writeRaw(chunk, 0, chunk.length));
     }
 
     public int getLength() {
@@ -90,7 +99,21 @@ public final class ByteWriter {
         length = 0;
     }
 
-    private void reserveBytes(int count) {
+    /** As {@link #reset}, for a writer that lives longer than the memory of a large value is counted. */
+    public void resetAndShrink() {
+        reset();
+        if (array.length > MAX_RETAINED_BYTES) {
+            array = new byte[0];
+        }
+    }
+
+    /** Leaves room after the value, so that the small values that follow it do not double the array. */
+    void reserveLargeValue(int byteCount) {
+        reserveBytes(Math.addExact(byteCount, TRAILING_BYTES));
+    }
+
+    /** Makes room for {@code count} more bytes. */
+    public void reserveBytes(int count) {
         if (count > array.length - length) {
             array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
         }

@@ -72,7 +72,7 @@ public final class KeyCodec {
         switch (value) {
             case null -> writer.writeByte(NULL);
             case Long number -> writeInteger(writer, number);
-            case String text -> writeEscaped(writer, text.getBytes(StandardCharsets.UTF_8));
+            case String text -> writeText(writer, text);
             case Boolean flag -> writeInteger(writer, flag ? 1 : 0);
             case Double number -> {
                 long bits = Double.doubleToLongBits(number + 0.0);
@@ -131,15 +131,30 @@ public final class KeyCodec {
         }
     }
 
+    private static void writeText(ByteWriter writer, String text) {
+        if (text.length() <= Utf8Chunks.MAX_UNSPLIT_LENGTH) {
+            writeEscaped(writer, text.getBytes(StandardCharsets.UTF_8));
+            return;
+        }
+        writer.reserveLargeValue(Utf8Chunks.countBytes(text));
+        writer.writeByte(PRESENT);
+        Utf8Chunks.encodeText(text, chunk -> escapeBytes(writer, chunk));
+        writer.writeByte(TERMINATOR);
+    }
+
     private static void writeEscaped(ByteWriter writer, byte[] bytes) {
         writer.writeByte(PRESENT);
+        escapeBytes(writer, bytes);
+        writer.writeByte(TERMINATOR);
+    }
+
+    private static void escapeBytes(ByteWriter writer, byte[] bytes) {
         for (byte next : bytes) {
             if (next == TERMINATOR || next == ESCAPE) {
                 writer.writeByte(ESCAPE);
             }
             writer.writeByte(next);
         }
-        writer.writeByte(TERMINATOR);
     }
 
     /** Writes the sign, the decimal exponent and the significant digits, all inverted for a negative number. */

@@ -125,6 +125,8 @@ final class RowIndex implements AutoCloseable {
             }
         });
         discardBuckets();
+        // Closing the account left the bytes of the buckets in the pool.
+        memory.reserveBytes(0);
     }
 
     private void discardBuckets() {

@@ -82,6 +82,7 @@ final class SpilledValues implements ValueMultiset {
         if (usage.needsGreatest()) {
             shared.openStore().add(encodeKey(true, value), row, diff);
         }
+        shared.key.resetAndShrink();
     }
 
     private int countPresence(Object value) {

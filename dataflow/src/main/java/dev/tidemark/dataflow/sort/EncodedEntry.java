@@ -25,6 +25,7 @@ final class EncodedEntry {
     /** Appends an entry whose key is the first {@code keyLength} bytes of {@code key}. */
     static void write(ByteWriter writer, byte[] key, int keyLength, byte[] row, long diff) {
         writeHeader(writer, keyLength + row.length, keyLength, diff);
+        writer.reserveBytes(keyLength + row.length);
         writer.writeRaw(key, 0, keyLength);
         writer.writeRaw(row, 0, row.length);
     }

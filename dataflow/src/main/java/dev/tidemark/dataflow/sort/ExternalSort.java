@@ -6,7 +6,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
-import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.LargeRowCursor;
@@ -17,14 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts one stream of updates through a {@link SpillStore}. Updates with equal sort keys keep their order. */
 public final class ExternalSort implements AutoCloseable {
-    /** A row is copied out of its block, and then decoded. */
-    private static final int OUTPUT_COPY_COUNT = 3;
-
     private final SortKey[] order;
     private final SpillStore store;
-    private ByteWriter key = new ByteWriter(64);
-    private MemoryContext outputHeadroom = MemoryContext.UNTRACKED;
-    private long maxRowBytes;
+    private final ByteWriter key = new ByteWriter(64);
     private long updateCount;
 
     public ExternalSort(List<SortKey> order, DataflowLimits limits) {
@@ -58,29 +52,23 @@ public final class ExternalSort implements AutoCloseable {
     public UpdateCursor sort(UpdateCursor input) {
         UpdateCursor output = Cursors.defer(input, () -> {
             new LargeRowCursor(input, store.getMemory()).drain(this::add);
-            key = new ByteWriter(0);
-            if (maxRowBytes > LargeRowCursor.MIN_ROW_BYTES) {
-                outputHeadroom = store.getMemory().acquireHeadroom(OUTPUT_COPY_COUNT * maxRowBytes);
-            }
             return Cursors.fromIterator(store.findRows(Bytes.EMPTY).iterateUpdates());
         });
         return Cursors.withCloseAction(output, this::close);
     }
 
     public void add(Update update) {
-        key.reset();
         for (SortKey sortKey : order) {
             writeSortKey(key, update.row(), sortKey);
         }
         KeyCodec.writeValue(key, updateCount++);
         store.add(key, update.row(), update.diff());
-        maxRowBytes = Math.max(maxRowBytes, update.row().getEncoded().length);
+        key.resetAndShrink();
     }
 
     /** Frees the memory and the file. */
     @Override
     public void close() {
-        outputHeadroom.close();
         store.close();
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.sort;
 
+import dev.tidemark.dataflow.source.LargeRowCursor;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.ByteWriter;
@@ -43,6 +45,9 @@ public final class SpillStore implements AutoCloseable {
     /** A smaller buffer is not worth a hand-off to another thread. */
     private static final int MIN_BACKGROUND_SORT_BYTES = 1 << 16;
 
+    /** A reader keeps the block of its current entry. That entry is copied to a merged run, or its row is copied and decoded. */
+    private static final int READ_COPY_COUNT = 4;
+
     private final MemoryContext memory;
     private final Executor executor;
 
@@ -62,6 +67,12 @@ public final class SpillStore implements AutoCloseable {
     private long runHeapBytes;
 
     private long reservedBytes;
+    private long maxEntryBytes;
+
+    /** Counts the copies that readers make of entries of up to {@link #admittedEntryBytes}. */
+    private MemoryContext readHeadroom = MemoryContext.UNTRACKED;
+
+    private long admittedEntryBytes = LargeRowCursor.MIN_ROW_BYTES;
 
     public SpillStore(DataflowLimits limits, Cancellation cancellation) {
         this.memory = limits.memory();
@@ -132,6 +143,11 @@ public final class SpillStore implements AutoCloseable {
 
     /** {@code isCompacting} is whether more than one pass follows. */
     private void prepareRuns(boolean isCompacting) {
+        if (maxEntryBytes > admittedEntryBytes) {
+            readHeadroom.close();
+            readHeadroom = memory.acquireHeadroom(READ_COPY_COUNT * maxEntryBytes);
+            admittedEntryBytes = maxEntryBytes;
+        }
         finishRuns();
         if (isCompacting) {
             compactRuns();
@@ -146,6 +162,7 @@ public final class SpillStore implements AutoCloseable {
 
     private void addEntry(byte[] key, int keyLength, Row row, long diff) {
         modified = true;
+        maxEntryBytes = Math.max(maxEntryBytes, (long) keyLength + row.getEncoded().length);
         buffer.add(key, keyLength, row.getEncoded(), diff);
         if (buffer.getSizeBytes() >= maxBufferBytes
                 || (buffer.getSizeBytes() >= SCARCE_BUFFER_BYTES && memory.isScarce())) {
@@ -287,6 +304,7 @@ public final class SpillStore implements AutoCloseable {
     /** Frees the memory and the file. A sort that is still running then fails at its next block. */
     @Override
     public void close() {
+        readHeadroom.close();
         memory.addBytes(-reservedBytes);
         reservedBytes = 0;
         if (detachFile() instanceof SpillFile detached) {

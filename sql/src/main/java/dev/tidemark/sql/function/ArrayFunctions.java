@@ -132,19 +132,10 @@ final class ArrayFunctions {
 
     private static String joinElements(Arguments arguments, @Nullable String nullText) {
         SqlType elementType = arguments.getType(0).toElementType();
-        String separator = arguments.getText(1);
-        List<String> parts = new ArrayList<>();
-        long totalLength = 0;
-        for (Object element : arguments.<Row>getValue(0).getValues()) {
-            String part =
-                    element == null ? nullText : ValueFormats.formatText(element, elementType, arguments.getZone());
-            if (part != null) {
-                // The text of a padded or numeric element can be far larger than its value.
-                totalLength += (long) part.length() + separator.length();
-                Texts.checkLength(totalLength);
-                parts.add(part);
-            }
-        }
-        return String.join(separator, parts);
+        return StringFunctions.joinTexts(
+                arguments.getText(1),
+                Arrays.stream(arguments.<Row>getValue(0).getValues())
+                        .map(element -> element == null ? nullText : ValueFormats.formatText(element, elementType, arguments.getZone()))
+                        .filter(Objects::nonNull));
     }
 }

@@ -1,5 +1,17 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.sql.value.Texts;
+
+import com.google.common.collect.ContiguousSet;
+
+import com.google.common.collect.Lists;
+
+import com.google.common.collect.Maps;
+
+import java.util.function.IntFunction;
+
+import java.util.TreeMap;
+
 import static dev.tidemark.sql.value.JsonText.createJsonb;
 import static dev.tidemark.sql.value.JsonText.parseJson;
 import static dev.tidemark.sql.value.JsonText.parseValue;
@@ -126,10 +138,12 @@ final class JsonFunctions {
                         parseValue(arguments.getValue(2)),
                         arguments.getOrDefault(3, true))));
         registry.define("$jsonb_merge(_jsonb):jsonb", (Row objects) -> {
-            Map<String, Json> members = Json.createMembers(Map.of());
-            Arrays.stream(objects.getValues())
-                    .forEach(object -> members.putAll(getMembers(Objects.requireNonNull(object))));
-            return createJsonb(new Json.Mapping(members));
+            // Parsed values take many times the heap of their texts, so it holds one at a time.
+            Map<String, String> texts = new TreeMap<>(Json.KEY_ORDER);
+            for (Object object : objects.getValues()) {
+                getMembers(Objects.requireNonNull(object)).forEach((key, value) -> texts.put(key, JsonText.formatJson(value)));
+            }
+            return createJsonb(new Json.Mapping(Maps.transformValues(texts, JsonText::parseJson)));
         });
         registry.define(
                 "jsonb_strip_nulls(jsonb):jsonb",
@@ -144,9 +158,7 @@ final class JsonFunctions {
         registry.defineNullable(
                 type + "_build_array(any...,$zone):" + type,
                 arguments -> createValue(
-                        new Json.Array(IntStream.range(0, arguments.getCount() - 1)
-                                .mapToObj(index -> convertArgument(arguments, index))
-                                .toList()),
+                        createLazyArray(arguments.getCount() - 1, index -> convertArgument(arguments, index)),
                         type));
         registry.defineNullable(
                 type + "_build_object(any...,$zone):" + type, arguments -> createValue(buildObject(arguments), type));
@@ -191,11 +203,21 @@ final class JsonFunctions {
 
     private static Json buildObject(Arguments arguments) {
         int count = countKeysAndValues(arguments);
-        Map<String, Json> members = Json.createMembers(Map.of());
+        Map<String, Integer> valueIndexes = new TreeMap<>(Json.KEY_ORDER);
+        long keyLength = 0;
         for (int index = 0; index < count; index += 2) {
-            members.put(convertKey(arguments, index), convertArgument(arguments, index + 1));
+            String key = convertKey(arguments, index);
+            if (valueIndexes.put(key, index + 1) == null) {
+                keyLength += key.length();
+                Texts.checkLength(keyLength);
+            }
         }
-        return new Json.Mapping(members);
+        return new Json.Mapping(Maps.transformValues(valueIndexes, index -> convertArgument(arguments, index)));
+    }
+
+    /** Converts each element when {@link JsonText#formatJson} reaches it, which has counted the earlier ones by then. */
+    private static Json createLazyArray(int elementCount, IntFunction<Json> converter) {
+        return new Json.Array(Lists.transform(ContiguousSet.closedOpen(0, elementCount).asList(), converter::apply));
     }
 
     static String convertKey(Arguments arguments, int index) {
@@ -224,9 +246,8 @@ final class JsonFunctions {
             return Json.NULL;
         }
         if (type.isArray()) {
-            return new Json.Array(Arrays.stream(((Row) value).getValues())
-                    .map(element -> convertValue(element, type.toElementType(), zone))
-                    .toList());
+            Row array = (Row) value;
+            return createLazyArray(array.getWidth(), index -> convertValue(array.get(index), type.toElementType(), zone));
         }
         String text = ValueFormats.formatText(value, type, zone);
         return switch (type.kind()) {

@@ -107,6 +107,6 @@ final class JsonTextFunctions {
     }
 
     private static String enclose(String prefix, String separator, String suffix, Stream<String> parts) {
-        return prefix + StringFunctions.joinTexts(separator, parts.toList()) + suffix;
+        return prefix + StringFunctions.joinTexts(separator, parts) + suffix;
     }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.sql.function;
 
+import java.util.stream.Stream;
+
+import java.util.StringJoiner;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
@@ -121,11 +125,11 @@ final class StringFunctions {
                 : collectCodePoints(text.codePoints().map(Character::toLowerCase));
     }
 
-    static String joinTexts(String separator, List<String> parts) {
-        Texts.checkLength(parts.stream()
-                .mapToLong(part -> (long) part.length() + separator.length())
-                .sum());
-        return String.join(separator, parts);
+    /** Counts each of {@code parts} before it computes the next, because the text of a padded value or a number is far larger than the value. */
+    static String joinTexts(String separator, Stream<String> parts) {
+        StringJoiner result = new StringJoiner(separator);
+        parts.forEachOrdered(part -> Texts.checkLength((long) result.add(part).length() + separator.length()));
+        return result.toString();
     }
 
     /** Returns the 0-based exclusive end of {@code substring(value, start[, length])}. */
@@ -236,8 +240,7 @@ final class StringFunctions {
                 separator,
                 IntStream.range(firstIndex, arguments.getCount() - 1)
                         .mapToObj(arguments::formatText)
-                        .filter(Objects::nonNull)
-                        .toList());
+                        .filter(Objects::nonNull));
     }
 
     /** Quotes the cast to text, which spells out a boolean and does not pad a {@code char(n)}. */

@@ -1,5 +1,9 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.core.memory.MemoryContext;
+
+import dev.tidemark.core.Limits;
+
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
@@ -27,6 +31,10 @@ final class Page {
 
     private static final int MAX_GROUP_COUNT = 8192;
     private static final int MAX_GROUP_VALUE_BYTES = 1 << 20;
+
+    /** A value, the buffer that it is encoded into, and its encoding. */
+    private static final int VALUE_COPY_COUNT = 3;
+
     private static final int VISITS_PER_CLOCK_READ = 32;
     private final WorkerProtocol.ReadRequest request;
     private final RowSelector selector;
@@ -162,6 +170,10 @@ final class Page {
 
     private void drainAccumulator() {
         if (accumulator != null) {
+            if (accumulator.getValueBytes() > 2L * Limits.MAX_ROW_BYTES) {
+                // No other read starts to compute a large value while these are encoded. Refusing this one would free nothing.
+                MemoryContext.getCurrent().addBytes(VALUE_COPY_COUNT * accumulator.getValueBytes());
+            }
             accumulator.drain().forEach(group -> appendRow(group.row(), 1, accumulatorTimestamp));
         }
     }
