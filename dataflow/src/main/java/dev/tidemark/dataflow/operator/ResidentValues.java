@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.dataflow.source.LargeRowCursor;
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
@@ -48,10 +50,10 @@ final class ResidentValues implements ValueMultiset {
             return this;
         }
         SpilledValues spilled = new SpilledValues(store, id, usage);
-        forEach((residentValue, count) -> {
-            memory.reserveBytes(-estimateBytes(residentValue));
-            spilled.add(residentValue, count, memory);
-        });
+        while (counts.pollFirstEntry() instanceof Map.Entry<Object, Long> entry) {
+            memory.reserveBytes(-estimateBytes(entry.getKey()));
+            spilled.add(entry.getKey(), entry.getValue(), memory);
+        }
         return spilled;
     }
 
@@ -70,7 +72,7 @@ final class ResidentValues implements ValueMultiset {
         memory.reserveBytes(sizeChange * estimateBytes(value));
         if (!keepsOnlyExtremes) {
             distinctCount += hasEqualNeighbor(value) ? 0 : sizeChange;
-        } else if (counts.size() > pruneThreshold) {
+        } else if (counts.size() > pruneThreshold || (diff > 0 && estimateBytes(value) > LargeRowCursor.MIN_ROW_BYTES)) {
             discardInnerValues(memory);
         }
     }
@@ -115,7 +117,7 @@ final class ResidentValues implements ValueMultiset {
 
     private static long estimateBytes(Object value) {
         return switch (value) {
-            case String text -> ENTRY_BYTES + text.length();
+            case String text -> ENTRY_BYTES + Row.estimateValueBytes(text) - Row.estimateValueBytes(null);
             case Jsonb jsonb -> ENTRY_BYTES + 3L * jsonb.getText().length();
             case PaddedText padded -> ENTRY_BYTES + padded.text().length();
             case Bytes bytes -> ENTRY_BYTES + bytes.getLength();

@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.sort;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -34,6 +36,12 @@ final class EncodedEntry {
         writer.writeUnsigned(contentLength);
         writer.writeUnsigned(keyLength);
         writer.writeSigned(diff);
+    }
+
+    /** Returns the array of this entry if it is exactly what {@link #writeTo} writes, and otherwise null. */
+    byte @Nullable [] findExclusiveArray() {
+        EncodedEntry first = new EncodedEntry();
+        return first.moveTo(array, 0) == array.length && first.diff == diff ? array : null;
     }
 
     void writeTo(ByteWriter writer) {

@@ -57,6 +57,10 @@ record SortedRun(List<Block> blocks, long sizeBytes, long heapBytes, int maxBloc
         void append(EncodedEntry entry) {
             if (writer.getLength() == 0) {
                 firstKey = Bytes.wrap(entry.copyKey(MAX_INDEXED_KEY_BYTES));
+                if (entry.getContentLength() >= BLOCK_BYTES && entry.findExclusiveArray() instanceof byte[] block) {
+                    addBlock(block);
+                    return;
+                }
             }
             entry.writeTo(writer);
             if (writer.getLength() >= BLOCK_BYTES) {
@@ -78,11 +82,15 @@ record SortedRun(List<Block> blocks, long sizeBytes, long heapBytes, int maxBloc
             if (isArrayFull) {
                 writer = new ByteWriter(64);
             }
+            addBlock(block);
+            writer.reset();
+        }
+
+        private void addBlock(byte[] block) {
             blocks.add(new Block(firstKey, file == null ? () -> block : file.writeBlock(block)));
             sizeBytes += block.length;
             heapBytes += BLOCK_OBJECT_BYTES + firstKey.getLength() + (file == null ? block.length : 0);
             maxBlockBytes = file == null ? 0 : Math.max(maxBlockBytes, block.length);
-            writer.reset();
         }
     }
 }

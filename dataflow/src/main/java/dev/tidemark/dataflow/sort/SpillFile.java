@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 
 /** A temporary file of blocks. It is unlinked when it is opened, so it cannot outlive the process. Any thread may use it. */
 final class SpillFile implements AutoCloseable {
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
     private static final long MAX_FILE_BYTES = 32L << 30;
 
     private final FileChannel channel;
@@ -42,7 +43,7 @@ final class SpillFile implements AutoCloseable {
         try {
             ByteBuffer buffer = ByteBuffer.wrap(block);
             while (buffer.hasRemaining()) {
-                channel.write(buffer, offset + buffer.position());
+                buffer.position(buffer.position() + channel.write(sliceTransfer(buffer), offset + buffer.position()));
             }
         } catch (IOException e) {
             throw createFailure(e);
@@ -51,12 +52,18 @@ final class SpillFile implements AutoCloseable {
         return () -> readBlock(offset, length, checksum);
     }
 
+    /** A channel copies each transfer through a direct buffer, which its thread then keeps. */
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+        return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+
     private byte[] readBlock(long offset, int length, int checksum) {
         ByteBuffer buffer = ByteBuffer.allocate(length);
         try {
             int readCount = 0;
             while (buffer.hasRemaining() && readCount >= 0) {
-                readCount = channel.read(buffer, offset + buffer.position());
+                readCount = channel.read(sliceTransfer(buffer), offset + buffer.position());
+ buffer.position(buffer.position() + Math.max(0, readCount));
             }
         } catch (IOException e) {
             throw createFailure(e);

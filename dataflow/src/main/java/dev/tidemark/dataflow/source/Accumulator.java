@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+import java.util.function.LongConsumer;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import dev.tidemark.core.Row;
@@ -62,6 +64,7 @@ public final class Accumulator {
     private final Object2ObjectLinkedOpenCustomHashMap<Object[], AccumulatedGroup> groups =
             new Object2ObjectLinkedOpenCustomHashMap<>(ObjectArrays.HASH_STRATEGY);
 
+    private LongConsumer largeKeyListener = _ -> {};
     private @Nullable SqlError rowError;
     private long valueBytes;
     private long remainingRowBytes;
@@ -110,6 +113,11 @@ public final class Accumulator {
         return SqlError.of(error.state(), NUMBER.matcher(message).replaceAll("..."));
     }
 
+    /** {@code listener} receives the heap size of keys that are larger than any stored row, before they are encoded. */
+    public void setLargeKeyListener(LongConsumer listener) {
+        largeKeyListener = listener;
+    }
+
     /** Returns the additive rows of {@code input}, possibly several per key, in bounded memory. */
     public UpdateCursor accumulate(UpdateCursor input) {
         return new UpdateCursor() {
@@ -151,6 +159,9 @@ public final class Accumulator {
         evaluateAll(sums, row, sumValues);
         if (!isGroupSelected()) {
             return;
+        }
+        if (limit.getMaxBytes() - remainingRowBytes > RowSizeLimit.VIEW.getMaxBytes()) {
+            largeKeyListener.accept(Row.of(keyValues).estimateHeapBytes() + Row.of(extremeValues).estimateHeapBytes());
         }
         AccumulatedGroup group = getGroup();
         if (rowError != null) {

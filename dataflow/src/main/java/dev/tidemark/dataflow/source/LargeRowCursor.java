@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.source;
 
+import java.util.Arrays;
+
 import dev.tidemark.core.Limits;
 
 import dev.tidemark.core.Row;
@@ -53,7 +55,13 @@ public final class LargeRowCursor implements UpdateCursor {
     /** Returns the approximate size of one copy. The encoding of a text can be three times as large as its estimate. */
     private static long measureRow(Row row) {
         long heapBytes = row.estimateHeapBytes();
-        return heapBytes < MIN_ROW_BYTES / 3 || heapBytes > MAX_RETAINED_ROW_BYTES ? heapBytes : RowSizeLimit.measureValue(row);
+        if (heapBytes < MIN_ROW_BYTES / 3 || heapBytes > MAX_RETAINED_ROW_BYTES) {
+            return heapBytes;
+        }
+        // Decoding a nested row would copy it before there is room.
+        return Arrays.stream(row.getValues())
+                .mapToLong(value -> value instanceof Row nested ? nested.estimateHeapBytes() : RowSizeLimit.measureValue(value))
+                .sum();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.core.Limits;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
@@ -47,6 +49,10 @@ final class WorkerCall implements AutoCloseable {
 
     private static final int MAX_WIDE_PAGE_COUNT = 2;
     private static final long MAX_NARROW_PAGE_BYTES = 3 << 20;
+    private static final int WIDE_PAGE_COPY_COUNT = 4;
+
+    /** A larger page has computed values. */
+    private static final long MAX_STORED_PAGE_BYTES = 4L * Limits.MAX_ROW_BYTES;
 
     /** A smaller page is always accepted, so that no shortage fails the look-up of an outcome. */
     private static final long MIN_DISCARDED_BYTES = 16 << 10;
@@ -150,11 +156,23 @@ final class WorkerCall implements AutoCloseable {
     }
 
     private void requestReservedPage() {
-        memory.acquireBytes(expectedPageBytes);
+        long reservedBytes;
+        if (expectedPageBytes <= MAX_STORED_PAGE_BYTES) {
+            reservedBytes = memory.acquireBytes(expectedPageBytes, estimateCopyBytes(expectedPageBytes));
+        } else {
+            // It keeps only the room for the encoding, because a worker on this node needs the rest to compute the page.
+            reservedBytes = Math.ceilDiv(expectedPageBytes, 2);
+            memory.addBytes(reservedBytes - memory.acquireBytes(expectedPageBytes, expectedPageBytes));
+        }
         Page page = new Page(queuedCursors.remove());
-        page.reservedBytes = expectedPageBytes;
+        page.reservedBytes = reservedBytes;
         pages.put(page.cursor.partition(), page);
         dispatchPages(List.of(page));
+    }
+
+    /** Returns the room that a wide page needs besides its own, so that a statement waits before it holds the page instead of afterwards. */
+    private static long estimateCopyBytes(long pageBytes) {
+        return pageBytes > MAX_NARROW_PAGE_BYTES && pageBytes <= MAX_STORED_PAGE_BYTES ? WIDE_PAGE_COPY_COUNT * pageBytes : 0;
     }
 
     private void requestPagesAhead() {
@@ -162,7 +180,7 @@ final class WorkerCall implements AutoCloseable {
         while (!queuedCursors.isEmpty()
                 && pages.size()
                         < (expectedPageBytes > MAX_NARROW_PAGE_BYTES ? MAX_WIDE_PAGE_COUNT : MAX_NARROW_PAGE_COUNT)
-                && memory.hasRoomFor((pages.size() + 1) * expectedPageBytes)) {
+                && memory.hasRoomFor((pages.size() + 1) * expectedPageBytes + estimateCopyBytes(expectedPageBytes))) {
             Page page = new Page(queuedCursors.remove());
             pages.put(page.cursor.partition(), page);
             nextPages.add(page);
@@ -344,7 +362,7 @@ final class WorkerCall implements AutoCloseable {
         attempt.sizeBytes = estimateHeapBytes(rows);
         long reservedBytes = attempt.pages.getFirst().reservedBytes;
         if (attempt.sizeBytes <= Math.max(MIN_DISCARDED_BYTES, 2 * reservedBytes)
-                || memory.hasRoomFor(attempt.sizeBytes)) {
+                || memory.hasRoomFor(attempt.sizeBytes + estimateCopyBytes(attempt.sizeBytes))) {
             memory.addBytes(attempt.sizeBytes);
         } else {
             attempt.response = null;

@@ -1,8 +1,11 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.core.WorkBudget;
+
+import java.util.Arrays;
+
 import dev.tidemark.core.memory.MemoryContext;
 
-import dev.tidemark.core.Limits;
 
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -31,10 +34,6 @@ final class Page {
 
     private static final int MAX_GROUP_COUNT = 8192;
     private static final int MAX_GROUP_VALUE_BYTES = 1 << 20;
-
-    /** A value, the buffer that it is encoded into, and its encoding. */
-    private static final int VALUE_COPY_COUNT = 3;
-
     private static final int VISITS_PER_CLOCK_READ = 32;
     private final WorkerProtocol.ReadRequest request;
     private final RowSelector selector;
@@ -51,6 +50,7 @@ final class Page {
     private long visitCount;
     private long deadlineNanos;
     private boolean timeExceeded;
+    private @Nullable WorkBudget inlineBudget;
 
     Page(WorkerProtocol.ReadRequest request) {
         this.request = request;
@@ -64,6 +64,11 @@ final class Page {
 
     boolean mayHaveCostlyRows() {
         return mayHaveCostlyRows;
+    }
+
+    /** Sets the budget that the reduction of a large row exhausts, or null on a thread of a pool. */
+    void setInlineBudget(@Nullable WorkBudget budget) {
+        inlineBudget = budget;
     }
 
     /** Allows {@code durationNanos} of further work. */
@@ -111,6 +116,10 @@ final class Page {
 
     /** Adds a selected row of {@code table}. {@code timestamp} matters only if the request asks for timestamps. */
     void addRow(StoredTable table, Row row, long diff, long timestamp) {
+        if (inlineBudget != null && request.spec().reduction() != null && row.getEncoded().length > MAX_BYTES) {
+            // Only the pools bound the number of threads that copy large rows.
+            inlineBudget.chargeSteps(row.getEncoded().length);
+        }
         switch (request.spec().reduction()) {
             case ReadSpec.Accumulate accumulate -> accumulateRow(accumulate, row, diff, timestamp);
             case ReadSpec.TopRows top when request.afterTimestamp() == null -> addTopRow(table, row, top);
@@ -163,18 +172,28 @@ final class Page {
         }
         if (accumulator == null) {
             accumulator = new Accumulator(reduction);
+            accumulator.setLargeKeyListener(Page::countEncodingCopies);
             accumulatedColumns = ColumnSets.collectIds(reduction.accumulation().listExpressions());
         }
         accumulator.add(row.decodeColumns(accumulatedColumns), diff);
     }
 
+    /** Counts keys of {@code heapBytes}, their encoding and its buffer until the read ends. Only two of them must fit, as in their evaluation. */
+    private static void countEncodingCopies(long heapBytes) {
+        MemoryContext.getCurrent().acquireBytes(0, 2 * heapBytes);
+        MemoryContext.getCurrent().addBytes(heapBytes);
+    }
+
+    /** A row that is nested in a key, such as that of a window function, keeps an encoding at each level, which no estimate counts. */
+    private static Row discardNestedCopies(Row row) {
+        return row.getEncoded().length > MAX_BYTES && Arrays.stream(row.getValues()).anyMatch(Row.class::isInstance)
+                ? Row.wrapEncoded(row.getEncoded())
+                : row;
+    }
+
     private void drainAccumulator() {
         if (accumulator != null) {
-            if (accumulator.getValueBytes() > 2L * Limits.MAX_ROW_BYTES) {
-                // No other read starts to compute a large value while these are encoded. Refusing this one would free nothing.
-                MemoryContext.getCurrent().addBytes(VALUE_COPY_COUNT * accumulator.getValueBytes());
-            }
-            accumulator.drain().forEach(group -> appendRow(group.row(), 1, accumulatorTimestamp));
+            accumulator.drain().forEach(group -> appendRow(discardNestedCopies(group.row()), 1, accumulatorTimestamp));
         }
     }
 

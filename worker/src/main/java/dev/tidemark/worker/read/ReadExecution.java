@@ -51,9 +51,12 @@ final class ReadExecution {
      */
     boolean runInlineSlice(long durationNanos) {
         isInline = true;
+        WorkBudget budget = new WorkBudget(MAX_INLINE_STEP_COUNT);
+        page.setInlineBudget(budget);
         boolean isComplete = page.mayHaveCostlyRows()
-                ? new WorkBudget(MAX_INLINE_STEP_COUNT).run(() -> runTimeSlice(durationNanos))
+                ? budget.run(() -> runTimeSlice(durationNanos))
                 : runTimeSlice(durationNanos);
+        page.setInlineBudget(null);
         isInline = false;
         needsLongSort = false;
         return isComplete;
