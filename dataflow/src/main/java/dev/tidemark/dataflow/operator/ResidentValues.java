@@ -1,13 +1,12 @@
 package dev.tidemark.dataflow.operator;
 
-import dev.tidemark.dataflow.source.LargeRowCursor;
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSizeLimit;
 import java.util.Map;
@@ -72,7 +71,8 @@ final class ResidentValues implements ValueMultiset {
         memory.reserveBytes(sizeChange * estimateBytes(value));
         if (!keepsOnlyExtremes) {
             distinctCount += hasEqualNeighbor(value) ? 0 : sizeChange;
-        } else if (counts.size() > pruneThreshold || (diff > 0 && estimateBytes(value) > LargeRowCursor.MIN_ROW_BYTES)) {
+        } else if (counts.size() > pruneThreshold
+                || (diff > 0 && estimateBytes(value) > LargeRowCursor.MIN_ROW_BYTES)) {
             discardInnerValues(memory);
         }
     }
@@ -105,8 +105,8 @@ final class ResidentValues implements ValueMultiset {
     }
 
     private void discardInnerValues(Execution memory) {
-        Object least = findExtreme(false);
-        Object greatest = findExtreme(true);
+        Object least = usage.needsLeast() ? findExtreme(false) : null;
+        Object greatest = usage.needsGreatest() ? findExtreme(true) : null;
         pruned |= counts.entrySet().removeIf(entry -> {
             boolean inner = entry.getValue() > 0 && entry.getKey() != least && entry.getKey() != greatest;
             memory.reserveBytes(inner ? -estimateBytes(entry.getKey()) : 0);

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.sort;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -10,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A movable view of one entry in a byte array. An entry is a key, an encoded row and a diff. Its <em>content</em> is the

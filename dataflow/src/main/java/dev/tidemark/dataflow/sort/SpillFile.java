@@ -63,7 +63,7 @@ final class SpillFile implements AutoCloseable {
             int readCount = 0;
             while (buffer.hasRemaining() && readCount >= 0) {
                 readCount = channel.read(sliceTransfer(buffer), offset + buffer.position());
- buffer.position(buffer.position() + Math.max(0, readCount));
+                buffer.position(buffer.position() + Math.max(0, readCount));
             }
         } catch (IOException e) {
             throw createFailure(e);

@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.sort;
 
-import dev.tidemark.dataflow.source.LargeRowCursor;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.ByteWriter;
@@ -11,6 +9,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.source.LargeRowCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

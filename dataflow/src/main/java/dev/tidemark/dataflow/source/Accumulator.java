@@ -1,7 +1,5 @@
 package dev.tidemark.dataflow.source;
 
-import java.util.function.LongConsumer;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import dev.tidemark.core.Row;
@@ -22,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +160,8 @@ public final class Accumulator {
             return;
         }
         if (limit.getMaxBytes() - remainingRowBytes > RowSizeLimit.VIEW.getMaxBytes()) {
-            largeKeyListener.accept(Row.of(keyValues).estimateHeapBytes() + Row.of(extremeValues).estimateHeapBytes());
+            largeKeyListener.accept(Row.of(keyValues).estimateHeapBytes()
+                    + Row.of(extremeValues).estimateHeapBytes());
         }
         AccumulatedGroup group = getGroup();
         if (rowError != null) {

@@ -1,13 +1,10 @@
 package dev.tidemark.dataflow.source;
 
-import java.util.Arrays;
-
 import dev.tidemark.core.Limits;
-
 import dev.tidemark.core.Row;
-
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +40,9 @@ public final class LargeRowCursor implements UpdateCursor {
         }
         List<Update> batch = input.next();
         // A large row fills its batch, so it is the last.
-        long rowBytes = batch == null || batch.isEmpty() ? 0 : measureRow(batch.getLast().row());
+        long rowBytes = batch == null || batch.isEmpty()
+                ? 0
+                : measureRow(batch.getLast().row());
         if (rowBytes > Math.max(MIN_ROW_BYTES, admittedRowBytes)) {
             headroom.close();
             admittedRowBytes = Math.ceilDiv(rowBytes, MIN_ROW_BYTES) * MIN_ROW_BYTES;
@@ -60,7 +59,8 @@ public final class LargeRowCursor implements UpdateCursor {
         }
         // Decoding a nested row would copy it before there is room.
         return Arrays.stream(row.getValues())
-                .mapToLong(value -> value instanceof Row nested ? nested.estimateHeapBytes() : RowSizeLimit.measureValue(value))
+                .mapToLong(value ->
+                        value instanceof Row nested ? nested.estimateHeapBytes() : RowSizeLimit.measureValue(value))
                 .sum();
     }
 

@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.core.Limits;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
@@ -11,6 +9,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.commit.protocol.WorkerProtocol.ReadResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -160,7 +159,8 @@ final class WorkerCall implements AutoCloseable {
         if (expectedPageBytes <= MAX_STORED_PAGE_BYTES) {
             reservedBytes = memory.acquireBytes(expectedPageBytes, estimateCopyBytes(expectedPageBytes));
         } else {
-            // It keeps only the room for the encoding, because a worker on this node needs the rest to compute the page.
+            // It keeps only the room for the encoding, because a worker on this node needs the rest to compute the
+            // page.
             reservedBytes = Math.ceilDiv(expectedPageBytes, 2);
             memory.addBytes(reservedBytes - memory.acquireBytes(expectedPageBytes, expectedPageBytes));
         }
@@ -172,7 +172,9 @@ final class WorkerCall implements AutoCloseable {
 
     /** Returns the room that a wide page needs besides its own, so that a statement waits before it holds the page instead of afterwards. */
     private static long estimateCopyBytes(long pageBytes) {
-        return pageBytes > MAX_NARROW_PAGE_BYTES && pageBytes <= MAX_STORED_PAGE_BYTES ? WIDE_PAGE_COPY_COUNT * pageBytes : 0;
+        return pageBytes > MAX_NARROW_PAGE_BYTES && pageBytes <= MAX_STORED_PAGE_BYTES
+                ? WIDE_PAGE_COPY_COUNT * pageBytes
+                : 0;
     }
 
     private void requestPagesAhead() {

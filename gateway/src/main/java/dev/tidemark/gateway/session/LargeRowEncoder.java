@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.value.OutputExpansion;
 import dev.tidemark.sql.value.ValueMeter;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
@@ -16,25 +17,38 @@ final class LargeRowEncoder {
     /** Larger copies outside the pool could exhaust the heap. */
     private static final long MAX_UNREFUSED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+    private static final int EXPANSION_COPY_COUNT = 3;
+
     private LargeRowEncoder() {}
 
     /** Returns an encoder that passes its rows to {@code encoder}, which must not block. */
-    static Consumer<Row> wrap(Consumer<Row> encoder, Action action, boolean mayBeCommitted, MemoryContext memory) {
+    static Consumer<Row> wrap(
+            Consumer<Row> encoder,
+            Action action,
+            OutputExpansion expansion,
+            boolean mayBeCommitted,
+            MemoryContext memory) {
         return row -> {
             long rowBytes = row.estimateHeapBytes();
-            if (rowBytes < ValueMeter.LARGE_BYTES) {
+            long expansionBytes = expansion.estimateTotalBytes(row);
+            if (rowBytes + expansionBytes < ValueMeter.LARGE_BYTES) {
                 encoder.accept(row);
                 return;
             }
-            // COPY builds a whole line, and a DataRow one value at a time.
-            long copyBytes = action instanceof Action.CopyOut ? 2 * rowBytes : measureLargestValue(row);
+            long stringFactor = expansionBytes == 0 ? 1 : OutputExpansion.estimateStringFactor(row);
+            // COPY builds a whole line, and a DataRow one value at a time into a buffer that holds all their
+            // expansions.
+            long copyBytes = action instanceof Action.CopyOut
+                    ? 2 * rowBytes + EXPANSION_COPY_COUNT * stringFactor * expansionBytes
+                    : measureLargestValue(row)
+                            + Math.max(expansionBytes, 2 * stringFactor * expansion.estimateLargestBytes(row));
             boolean bypassesPool = mayBeCommitted && copyBytes <= MAX_UNREFUSED_BYTES;
             try (MemoryContext copies = memory.createChild()) {
                 if (bypassesPool) {
                     WRITE_PERMIT.acquireUninterruptibly();
                     copies.addBytes(copyBytes);
                 } else {
-                    copies.acquireBytes(copyBytes, rowBytes);
+                    copies.acquireBytes(copyBytes, rowBytes + expansionBytes);
                 }
                 // The copies are counted already.
                 MemoryContext.UNTRACKED.run(() -> encoder.accept(row));

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.value.OutputExpansion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,13 +16,14 @@ import java.util.function.Function;
 /** Encodes the rows of a large result in chunks on other threads, and writes the chunks in order. For the session's thread only. */
 final class ParallelRowWriter {
     private static final int MAX_PENDING_CHUNK_COUNT = 4;
-    /** The heap size of the rows at which a chunk ends. A row of this size is encoded on the thread of the session. */
+    /** The expanded size of the rows at which a chunk ends. A row of this size is encoded on the thread of the session. */
     private static final int CHUNK_BYTES = 384 << 10;
 
     private final Executor executor;
     private final MessageWriter writer;
     private final Consumer<Row> largeRowEncoder;
     private final Function<MessageWriter, Consumer<Row>> encoderFactory;
+    private final OutputExpansion expansion;
     private final Cancellation cancellation;
     private final Deque<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
     private List<Row> rows = new ArrayList<>();
@@ -32,18 +34,20 @@ final class ParallelRowWriter {
             MessageWriter writer,
             Consumer<Row> largeRowEncoder,
             Function<MessageWriter, Consumer<Row>> encoderFactory,
+            OutputExpansion expansion,
             Executor executor,
             Cancellation cancellation) {
         this.executor = executor;
         this.writer = writer;
         this.largeRowEncoder = largeRowEncoder;
         this.encoderFactory = encoderFactory;
+        this.expansion = expansion;
         this.cancellation = cancellation;
     }
 
     /** Blocks while the client is far behind. */
     void writeRow(Row row) {
-        long sizeBytes = row.estimateHeapBytes();
+        long sizeBytes = row.estimateHeapBytes() + expansion.estimateTotalBytes(row);
         if (sizeBytes >= CHUNK_BYTES) {
             finish();
             largeRowEncoder.accept(row);

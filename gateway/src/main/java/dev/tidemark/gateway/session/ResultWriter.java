@@ -22,6 +22,7 @@ import dev.tidemark.sql.copy.CopyWriter;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.OutputExpansion;
 import dev.tidemark.sql.value.ValueFormats;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -55,12 +56,14 @@ final class ResultWriter {
 
     /** Refuses a statement whose rows cannot be sent. Otherwise its transaction could commit before that shows. */
     static void checkEncodable(CompiledStatement statement) {
+        listOutputTypes(statement).forEach(ValueFormats::checkOutputSupported);
+    }
+
+    private static List<SqlType> listOutputTypes(CompiledStatement statement) {
         List<ResultColumn> columns = statement.getAction() instanceof Action.CopyOut copy
                 ? copy.columns()
                 : statement.planned().columns();
-        if (columns != null) {
-            columns.forEach(column -> ValueFormats.checkOutputSupported(column.type()));
-        }
+        return columns == null ? List.of() : Lists.transform(columns, ResultColumn::type);
     }
 
     /** Ends a statement that returns no rows. An empty {@code tag} is that of the empty statement. */
@@ -169,8 +172,9 @@ final class ResultWriter {
                 output.flush(cancellation);
             }
         };
+        OutputExpansion expansion = new OutputExpansion(listOutputTypes(portal.getPlan()));
         Consumer<Row> encoder = LargeRowEncoder.wrap(
-                encoderFactory.apply(writer), portal.getPlan().getAction(), mayBeCommitted, memory);
+                encoderFactory.apply(writer), portal.getPlan().getAction(), expansion, mayBeCommitted, memory);
         ParallelRowWriter parallelWriter = null;
         long rowCount = 0;
         activity.setPhase(SessionActivity.Phase.SENDING, null);
@@ -178,7 +182,8 @@ final class ResultWriter {
                 (maxRowCount <= 0 || rowCount < maxRowCount) && (row = rows.readRow(beforeFetch)) != null;
                 rowCount++) {
             if (rowCount == MAX_SERIAL_ROW_COUNT && maxRowCount <= 0 && !isSubscription) {
-                parallelWriter = new ParallelRowWriter(writer, encoder, encoderFactory, encoders, cancellation);
+                parallelWriter =
+                        new ParallelRowWriter(writer, encoder, encoderFactory, expansion, encoders, cancellation);
             }
             if (parallelWriter != null) {
                 parallelWriter.writeRow(row);

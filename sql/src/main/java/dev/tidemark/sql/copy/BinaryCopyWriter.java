@@ -16,8 +16,7 @@ record BinaryCopyWriter(List<SqlType> types) implements CopyWriter {
 
     @Override
     public byte[] formatRow(Row row) {
-        return com.google.common.primitives.Bytes.concat(
-                Shorts.toByteArray((short) types.size()), ValueFormats.formatBinaryFields(row, types::get));
+        return ValueFormats.formatBinaryFields(Shorts.toByteArray((short) types.size()), row, types::get);
     }
 
     @Override

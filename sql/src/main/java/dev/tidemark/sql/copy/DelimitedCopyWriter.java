@@ -111,7 +111,8 @@ final class DelimitedCopyWriter implements CopyWriter {
 
     private void appendQuoted(String text) {
         line.append((char) options.quote());
-        for (char next : text.toCharArray()) {
+        for (int position = 0; position < text.length(); position++) {
+            char next = text.charAt(position);
             if (next == options.quote() || next == options.escape()) {
                 line.append((char) options.escape());
             }
@@ -121,7 +122,8 @@ final class DelimitedCopyWriter implements CopyWriter {
     }
 
     private void appendEscaped(String text) {
-        for (char next : text.toCharArray()) {
+        for (int position = 0; position < text.length(); position++) {
+            char next = text.charAt(position);
             if (isSpecial(next)) {
                 line.append('\\');
             }

@@ -135,7 +135,9 @@ final class ArrayFunctions {
         return StringFunctions.joinTexts(
                 arguments.getText(1),
                 Arrays.stream(arguments.<Row>getValue(0).getValues())
-                        .map(element -> element == null ? nullText : ValueFormats.formatText(element, elementType, arguments.getZone()))
+                        .map(element -> element == null
+                                ? nullText
+                                : ValueFormats.formatText(element, elementType, arguments.getZone()))
                         .filter(Objects::nonNull));
     }
 }

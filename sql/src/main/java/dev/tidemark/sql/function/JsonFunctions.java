@@ -1,21 +1,12 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.sql.value.Texts;
-
-import com.google.common.collect.ContiguousSet;
-
-import com.google.common.collect.Lists;
-
-import com.google.common.collect.Maps;
-
-import java.util.function.IntFunction;
-
-import java.util.TreeMap;
-
 import static dev.tidemark.sql.value.JsonText.createJsonb;
 import static dev.tidemark.sql.value.JsonText.parseJson;
 import static dev.tidemark.sql.value.JsonText.parseValue;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.tidemark.core.Jsonb;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -24,6 +15,7 @@ import dev.tidemark.sql.value.DateTimeFormats;
 import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.JsonSlices;
 import dev.tidemark.sql.value.JsonText;
+import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneId;
@@ -33,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +135,8 @@ final class JsonFunctions {
             // Parsed values take many times the heap of their texts, so it holds one at a time.
             Map<String, String> texts = new TreeMap<>(Json.KEY_ORDER);
             for (Object object : objects.getValues()) {
-                getMembers(Objects.requireNonNull(object)).forEach((key, value) -> texts.put(key, JsonText.formatJson(value)));
+                getMembers(Objects.requireNonNull(object))
+                        .forEach((key, value) -> texts.put(key, JsonText.formatJson(value)));
             }
             return createJsonb(new Json.Mapping(Maps.transformValues(texts, JsonText::parseJson)));
         });
@@ -158,8 +153,7 @@ final class JsonFunctions {
         registry.defineNullable(
                 type + "_build_array(any...,$zone):" + type,
                 arguments -> createValue(
-                        createLazyArray(arguments.getCount() - 1, index -> convertArgument(arguments, index)),
-                        type));
+                        createLazyArray(arguments.getCount() - 1, index -> convertArgument(arguments, index)), type));
         registry.defineNullable(
                 type + "_build_object(any...,$zone):" + type, arguments -> createValue(buildObject(arguments), type));
     }
@@ -217,7 +211,8 @@ final class JsonFunctions {
 
     /** Converts each element when {@link JsonText#formatJson} reaches it, which has counted the earlier ones by then. */
     private static Json createLazyArray(int elementCount, IntFunction<Json> converter) {
-        return new Json.Array(Lists.transform(ContiguousSet.closedOpen(0, elementCount).asList(), converter::apply));
+        return new Json.Array(
+                Lists.transform(ContiguousSet.closedOpen(0, elementCount).asList(), converter::apply));
     }
 
     static String convertKey(Arguments arguments, int index) {
@@ -247,7 +242,8 @@ final class JsonFunctions {
         }
         if (type.isArray()) {
             Row array = (Row) value;
-            return createLazyArray(array.getWidth(), index -> convertValue(array.get(index), type.toElementType(), zone));
+            return createLazyArray(
+                    array.getWidth(), index -> convertValue(array.get(index), type.toElementType(), zone));
         }
         String text = ValueFormats.formatText(value, type, zone);
         return switch (type.kind()) {

@@ -239,7 +239,6 @@ final class BinaryFormats {
             output.writeInt(array.getWidth());
             output.writeInt(lowerBound);
         }
-        output.write(ValueFormats.formatBinaryFields(array, _ -> elementType));
-        return output.toByteArray();
+        return ValueFormats.formatBinaryFields(output.toByteArray(), array, _ -> elementType);
     }
 }

@@ -3,8 +3,6 @@ package dev.tidemark.sql.value;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
@@ -17,13 +15,16 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Converts values that are not NULL to and from the formats of the PostgreSQL protocol. Input is checked against type modifiers. */
 public final class ValueFormats {
@@ -159,16 +160,24 @@ public final class ValueFormats {
         return BinaryFormats.formatValue(value, type);
     }
 
-    /** Returns each value of {@code row} in binary after its length, which is -1 for NULL, as in arrays and binary COPY. */
-    public static byte[] formatBinaryFields(Row row, IntFunction<SqlType> typeByIndex) {
-        ByteArrayDataOutput output = ByteStreams.newDataOutput();
-        for (int index = 0; index < row.getWidth(); index++) {
-            Object value = row.get(index);
-            byte[] bytes = value == null ? new byte[0] : formatBinary(value, typeByIndex.apply(index));
-            output.writeInt(value == null ? -1 : bytes.length);
-            output.write(bytes);
+    /** Returns {@code header} and each value of {@code row} in binary after its length, which is -1 for NULL, as in arrays and binary COPY. */
+    public static byte[] formatBinaryFields(byte[] header, Row row, IntFunction<SqlType> typeByIndex) {
+        List<byte @Nullable []> fields = new ArrayList<>(row.getWidth());
+        int byteCount = header.length;
+        for (Object value : row.getValues()) {
+            byte[] field = value == null ? null : formatBinary(value, typeByIndex.apply(fields.size()));
+            byteCount = Math.addExact(byteCount, Integer.BYTES + (field == null ? 0 : field.length));
+            fields.add(field);
         }
-        return output.toByteArray();
+        ByteBuffer output = ByteBuffer.allocate(byteCount).put(header);
+        for (byte[] field : fields) {
+            if (field == null) {
+                output.putInt(-1);
+            } else {
+                output.putInt(field.length).put(field);
+            }
+        }
+        return output.array();
     }
 
     /** Decodes text from a client, which must be well-formed UTF-8 without a zero byte. */

@@ -14,10 +14,6 @@ import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,17 +50,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
         executeAll(connection, "CREATE TABLE sizes (n int PRIMARY KEY)", "INSERT INTO sizes VALUES (1)");
         String sql = "SELECT n FROM (SELECT n, repeat('x', 3000000 + n) x FROM sizes) s ORDER BY ARRAY[%sx]"
                 .formatted("x, ".repeat(9));
-        List<Callable<String>> sorts = openConnections(8).stream()
-                .<Callable<String>>map(session -> () -> executeForOutcome(session, sql))
-                .toList();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<String> outcomes =
-                    threads.invokeAll(sorts).stream().map(Future::resultNow).toList();
-            for (String outcome : outcomes) {
-                assertNodeSurvived(outcome);
-            }
-            assertThat(outcomes).contains(SUCCESS);
-        }
+        assertThat(executeConcurrently(8, sql)).contains(SUCCESS);
     }
 
     @Test

@@ -19,6 +19,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -82,6 +86,22 @@ abstract class SingleNodeFixture {
                     .as("the node's log after %s", outcome)
                     .isEmpty();
             assertThat(outcome).matches("(?s)5[34].*");
+        }
+    }
+
+    /** Returns the outcomes, and fails if the node has stopped. */
+    List<String> executeConcurrently(int sessionCount, String sql) throws Exception {
+        List<Callable<String>> statements = openConnections(sessionCount).stream()
+                .<Callable<String>>map(session -> () -> executeForOutcome(session, sql))
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<String> outcomes = threads.invokeAll(statements).stream()
+                    .map(Future::resultNow)
+                    .toList();
+            for (String outcome : outcomes) {
+                assertNodeSurvived(outcome);
+            }
+            return outcomes;
         }
     }
 

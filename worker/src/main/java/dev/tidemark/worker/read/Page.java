@@ -1,16 +1,11 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.core.WorkBudget;
-
-import java.util.Arrays;
-
-import dev.tidemark.core.memory.MemoryContext;
-
-
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.WorkBudget;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -21,6 +16,7 @@ import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -186,7 +182,8 @@ final class Page {
 
     /** A row that is nested in a key, such as that of a window function, keeps an encoding at each level, which no estimate counts. */
     private static Row discardNestedCopies(Row row) {
-        return row.getEncoded().length > MAX_BYTES && Arrays.stream(row.getValues()).anyMatch(Row.class::isInstance)
+        return row.getEncoded().length > MAX_BYTES
+                        && Arrays.stream(row.getValues()).anyMatch(Row.class::isInstance)
                 ? Row.wrapEncoded(row.getEncoded())
                 : row;
     }

@@ -53,9 +53,8 @@ final class ReadExecution {
         isInline = true;
         WorkBudget budget = new WorkBudget(MAX_INLINE_STEP_COUNT);
         page.setInlineBudget(budget);
-        boolean isComplete = page.mayHaveCostlyRows()
-                ? budget.run(() -> runTimeSlice(durationNanos))
-                : runTimeSlice(durationNanos);
+        boolean isComplete =
+                page.mayHaveCostlyRows() ? budget.run(() -> runTimeSlice(durationNanos)) : runTimeSlice(durationNanos);
         page.setInlineBudget(null);
         isInline = false;
         needsLongSort = false;
