@@ -1,11 +1,13 @@
-# Some Syncs of a driver separated a write from its request id
+# Some Syncs of a driver still separate a write from its request id
 
-The remainder of [K171](bug-k171-write-separated-from-request-id.md), found by the model that fixed it. Open behind PgBouncer.
+Open. The remainder of [K171](bug-k171-write-separated-from-request-id.md), found by the model that fixed it.
 
-- **Symptom.** Outside BEGIN, the writes after pgJDBC's own Sync ran without the id and without an error, so a retry repeated them. The triggers were a batch's size, generated keys, a batch in simple mode, a statement that was prepared again, and `getParameterMetaData` on a string.
-- **Cause.** The gateway knew only the pairs of statements that it had seen in one pipeline.
-- **Fix.** `PgJdbcSyncs` computes the estimate by which the driver decides to send Sync, and keeps a statement's position in its string when it is prepared again. A split of a string gets 25P01 as before. On a connection with pgJDBC's startup parameters, any other split resumes the id. Behind a pooler, a replayed pipeline of exactly 255 statements gets TM003, which stops the driver before it repeats the rest.
-- **Cost.** A complete request of exactly the size of a split, followed by a call of the same form, sends the same messages as a split one. That call still completes, but counts as `id/n`. It is never answered from a stored result, which could skip it silently. So a resubmission gets TM004 at a split whose next transaction has committed.
-- **Rejected.** Refusing every write after a possible split would fail such programs in their first submission, and would stop every long batch halfway.
-- **Open.** Behind PgBouncer the rest may reach another connection or gateway, where nothing tells it from another client's write. Only the first part could be refused, and that is a valid request by itself. On a direct connection, a batch with variable-length keys whose first two rows each change the parameter types sends the same messages as two single executions.
-- **Test.** `SplitRequestTest` and `BatchBoundaryTest.localIdCoversABatchThatTheDriverSplitsForItsSize`. `idCoversSplitBatchBehindPgBouncer` and `idCoversBatchThatChangesParameterTypesAtOnce` are expected to fail.
+- **Symptom.** Outside BEGIN, if a query or a write follows the id and the driver then sends Sync, later writes can run without the id and without an error. That happens where pgJDBC splits a batch for its size or for generated keys. It also happens once the driver has prepared the statement after the Sync again, as for other parameter types, and behind PgBouncer, which shares statements and may give the two parts different server connections.
+- **Cause.** The gateway receives the same messages as for a complete request that an unrelated write follows, and both of those must succeed.
+- **Failed attempt.** The gateway computed the estimate by which pgJDBC decides to send Sync, and resumed the id if a pipeline ended there and the next one could be its continuation. Behind PgBouncer it refused the resubmission of a pipeline of 255 statements. The independent tester of the fixes, a model, showed three regressions from 0.3.0, so the change was reverted:
+  - Two connections submitted one request of exactly 255 rows, and then equal batches without an id. Both batches ran as `id/2`, and one was acknowledged from the other's stored result, so its rows were lost.
+  - Every batch with variable-length keys ends where the driver would split it, so the id passed to all later ones. `session_outcomes` omitted them, and they got TM004 after a look-up or TM003 after the retention.
+  - Behind PgBouncer, a complete request of 255 statements got TM003 instead of its stored results.
+- **Why no better estimate exists.** The messages of the two cases are identical. Resuming the id can lose an unrelated write, and refusing the write fails a correct program.
+- **Test.** `BatchBoundaryTest.localIdCoversABatchThatTheDriverSplitsForItsSize`, which is expected to fail.
+  `SplitRequestTest` has the three regressions, each seen to fail before the revert.

@@ -31,13 +31,6 @@ public final class OutcomeErrors {
         return createIncomplete(unavailable.message() + ", so the rest of its pipeline could not run");
     }
 
-    /** Returns the error of a write that may either repeat the committed transaction {@code id} or be unrelated to its request. */
-    public static SqlError createAmbiguousContinuation(TransactionId.Request id) {
-        return createIncomplete(
-                "request id \"" + id.text()
-                        + "\" is already committed, and the driver has sent Sync before this write, which may be unrelated and has not run");
-    }
-
     private static SqlError createIncomplete(String message) {
         return SqlError.of(SqlState.REST_OF_PIPELINE_FENCED, message)
                 .withHint(

@@ -34,15 +34,13 @@ public final class ConnectionTask implements Runnable {
             activity = services.registry()
                     .registerConnection(
                             connection, services.coordinator().getOutcomes().getKnownTimestamp());
-            Handshake handshake = new Handshake(services, reader, writer, activity);
-            SessionSettings settings = handshake.run();
+            SessionSettings settings = new Handshake(services, reader, writer, activity).run();
             try (WorkAccount work = new WorkAccount(
                             services.admission(),
                             activity::getCancellation,
                             memory.getContext(),
                             activity::cancelIfAbandoned);
-                    Session session = new Session(
-                            services, reader, writer, memory, work, activity, settings, handshake.isPgJdbc())) {
+                    Session session = new Session(services, reader, writer, memory, work, activity, settings)) {
                 connection.setOutputWaiter(new StalledClientPolicy(work, memory.getContext(), reader, activity));
                 ScopedValue.where(Sleep.SESSION_CANCELLATION, activity::getCancellation)
                         .run(() -> work.getMemory().run(session::run));

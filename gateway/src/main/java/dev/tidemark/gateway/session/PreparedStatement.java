@@ -40,6 +40,9 @@ final class PreparedStatement {
 
     private boolean isDescribedAsPlaceholder;
 
+    /** The text hash of the statement that precedes this one in the driver's string, if {@link SplitRequestGuard} knows one. */
+    private @Nullable HashCode predecessorHash;
+
     /** {@code literalValues} is present if {@code compiled} is the plan of {@code text} with its literals as parameters. */
     PreparedStatement(
             PlanCache planCache,
@@ -64,6 +67,15 @@ final class PreparedStatement {
         return compiled.getAction() instanceof Action.Ddl ddl && ddl.plan().administrative()
                 ? compiled.parsed().commandTag()
                 : text;
+    }
+
+    @Nullable
+    HashCode getPredecessorHash() {
+        return predecessorHash;
+    }
+
+    void setPredecessorHash(HashCode hash) {
+        predecessorHash = hash;
     }
 
     HashCode getTextHash() {

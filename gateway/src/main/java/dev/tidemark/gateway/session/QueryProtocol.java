@@ -44,8 +44,7 @@ final class QueryProtocol {
             TransactionMachine machine,
             MessageReader reader,
             AccessControl access,
-            StatementStore store,
-            SplitRequestGuard splitRequests) {
+            StatementStore store) {
         this.planner = services.planCache().getPlanner();
         this.resources = resources;
         this.reader = reader;
@@ -54,7 +53,7 @@ final class QueryProtocol {
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
-        this.splitRequests = splitRequests;
+        this.splitRequests = new SplitRequestGuard(resources.settings(), reader);
     }
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
@@ -85,6 +84,7 @@ final class QueryProtocol {
         }
         PreparedStatement statement = preparer.prepareText(parse.text(), parse.parameterOids());
         store.addStatement(parse.statementName(), statement);
+        splitRequests.recordParse(parse.statementName(), statement);
         writer.writeSignal(Signal.PARSE_COMPLETE);
     }
 
@@ -106,7 +106,6 @@ final class QueryProtocol {
             PreparedStatement statement = store.getStatement(describe.name());
             List<ResultColumn> columns = pinColumns(resolveFetch(resolveExecute(statement)));
             statement.markDescribed();
-            splitRequests.recordDescription(describe.name(), columns);
             writer.writeParameterDescription(statement.getParameterOids());
             writer.writeRowDescription(columns, Formats.TEXT);
             return;
@@ -149,13 +148,16 @@ final class QueryProtocol {
         if (!portal.awaitsDescription()) {
             refreshUnpinnedColumns(portal);
         }
-        splitRequests.recordExecution(portal, execute.maxRowCount());
         executePortal(portal, execute.maxRowCount(), Position.EXTENDED);
     }
 
     private void executePortal(Portal portal, int maxRowCount, Position position) {
         splitRequests.checkExecution(portal);
         executor.executePortal(portal, maxRowCount, position);
+    }
+
+    void endPipeline() {
+        splitRequests.endPipeline();
     }
 
     void handleClose(FrontendMessage.Close close) {

@@ -38,7 +38,6 @@ final class Session implements AutoCloseable {
     private final AccessControl access;
     private final TransactionMachine machine;
     private final StatementStore store;
-    private final SplitRequestGuard splitRequests;
     private final QueryProtocol queries;
     private final Runnable interruptCheck = this::checkInterrupts;
     private boolean inPipeline;
@@ -57,8 +56,7 @@ final class Session implements AutoCloseable {
             MemoryAccount memory,
             WorkAccount work,
             SessionActivity activity,
-            SessionSettings settings,
-            boolean isDirectPgJdbc) {
+            SessionSettings settings) {
         this.services = services;
         this.reader = reader;
         this.writer = writer;
@@ -78,8 +76,7 @@ final class Session implements AutoCloseable {
                 (name, arguments) -> access.readSystemRelation(name, arguments, settings));
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
-        this.splitRequests = new SplitRequestGuard(resources, reader, isDirectPgJdbc);
-        this.queries = new QueryProtocol(services, resources, machine, reader, access, store, splitRequests);
+        this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
     }
 
     /** Serves messages until a {@link ConnectionClosedException} ends the session. */
@@ -101,7 +98,6 @@ final class Session implements AutoCloseable {
             FrontendMessage message = null;
             try {
                 message = readMessage();
-                splitRequests.recordMessage(message, skippingToSync);
                 if (!skippingToSync || message == Signal.SYNC || message == Signal.TERMINATE) {
                     handleMessage(message);
                 } else {
@@ -182,7 +178,6 @@ final class Session implements AutoCloseable {
             machine.endStatements();
             if (!machine.isInTransactionBlock()) {
                 settings.checkLocalRequestIdUsed();
-                splitRequests.checkPooledPipeline(machine.hasReplayedInPipeline());
             }
         } else if (unavailableError != null && hasSkippedStatement) {
             // The client sent these statements before it had read that error, and must not take them for committed.
@@ -224,7 +219,7 @@ final class Session implements AutoCloseable {
         }
         machine.endPipeline();
         settings.endPipeline(machine.getPosition(), writer::writeParameterStatus);
-        splitRequests.endPipeline(skippingToSync);
+        queries.endPipeline();
         writer.writeReadyForQuery(machine.getStatus());
         work.getMemory().releaseClaims();
         inPipeline = false;

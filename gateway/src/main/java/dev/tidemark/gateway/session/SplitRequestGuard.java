@@ -1,86 +1,67 @@
 package dev.tidemark.gateway.session;
 
-import dev.tidemark.commit.outcome.OutcomeErrors;
-import dev.tidemark.commit.outcome.TransactionId;
+import com.google.common.hash.HashCode;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
-import dev.tidemark.gateway.settings.Setting;
-import dev.tidemark.gateway.transaction.SessionResources;
-import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageReader;
-import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
-import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a write that a driver has separated from its request id from running without it. The id is resumed only on a direct
- * connection of pgJDBC, because behind a pooler the write may be another client's. For the session's thread only.
+ * Refuses a write that a driver has separated from its request id. The id is not resumed, because behind a pooler the write
+ * may be another client's. For the session's thread only.
  *
- * <p>In simple mode pgJDBC sends each statement of a call as a Query, without waiting for the responses.
+ * <p>pgJDBC prepares the statements of a string in one pipeline, uses them for no other string, and may send Sync between
+ * them from then on. In simple mode it sends each statement as a Query, without waiting for the responses.
  */
 final class SplitRequestGuard {
-    private static final String PGJDBC_APPLICATION_NAME = "PostgreSQL JDBC Driver";
-    private static final String BLOCK_HINT = "Send the request between BEGIN and COMMIT.";
+    /** PgBouncer and other drivers use other names, and may share one statement among unrelated requests. */
+    private static final Pattern PGJDBC_STATEMENT_NAME = Pattern.compile("S_[0-9]+");
 
-    private final SessionResources resources;
     private final SessionSettings settings;
     private final MessageReader reader;
-    private final boolean isDirectPgJdbc;
-    private final PgJdbcSyncs syncs;
 
-    /** Whether the previous pipeline belonged to a request whose id has ended. */
-    private boolean followsRequest;
+    private @Nullable PreparedStatement previousStatement;
 
-    /** Whether the current pipeline belongs to such a request. */
+    /** The text hash of the last statement, if a request id ended with its pipeline. */
+    private @Nullable HashCode lastHashUnderId;
+
+    private boolean hasLinkedStatement;
     private boolean continuesRequest;
 
-    /** Whether the current pipeline continues a call in simple mode. */
-    private boolean continuesSimpleCall;
-
-    private boolean hasExecution;
-
-    /** The assignment number of an id that was resumed for a probable continuation, until the first write of that, or else 0. */
-    private long probableAssignmentNumber;
-
-    SplitRequestGuard(SessionResources resources, MessageReader reader, boolean isDirectPgJdbc) {
-        this.resources = resources;
-        this.settings = resources.settings();
+    SplitRequestGuard(SessionSettings settings, MessageReader reader) {
+        this.settings = settings;
         this.reader = reader;
-        this.isDirectPgJdbc = isDirectPgJdbc;
-        this.syncs = new PgJdbcSyncs(isDirectPgJdbc);
     }
 
-    void recordMessage(FrontendMessage message, boolean isSkipped) {
-        syncs.recordMessage(message);
-        if (isSkipped && message instanceof FrontendMessage.Execute) {
-            syncs.endExecution();
+    /** Links {@code statement} to its predecessor in a string of pgJDBC. The driver itself adds BEGIN and SAVEPOINT. */
+    void recordParse(String name, PreparedStatement statement) {
+        if (previousStatement != null
+                && !name.isEmpty()
+                && PGJDBC_STATEMENT_NAME.matcher(name).matches()
+                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Begin)
+                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Savepoint)) {
+            hasLinkedStatement = true;
+            statement.setPredecessorHash(previousStatement.getTextHash());
         }
     }
 
-    void recordDescription(String statementName, @Nullable List<ResultColumn> columns) {
-        syncs.recordDescription(statementName, columns);
-    }
-
-    /** Call it for an Execute message, before {@link #checkExecution}. */
-    void recordExecution(Portal portal, int maxRowCount) {
-        PgJdbcSyncs.Continuation continuation = syncs.recordExecution(portal.getStatement(), maxRowCount);
-        continuesRequest |= followsRequest && continuation != PgJdbcSyncs.Continuation.NONE;
-        if (continuation == PgJdbcSyncs.Continuation.PROBABLE && settings.resumeRequestId()) {
-            continuesRequest = false;
-            // A request without a write has no use for an id, so its continuation is certain enough to be replayed.
-            probableAssignmentNumber = settings.hasCommittedRequest() ? settings.getRequestIdAssignmentNumber() : 0;
-        }
-    }
-
-    /** Throws if {@code portal}, which is about to run, is a write that its request id cannot protect. */
+    /** Throws 25P01 if {@code portal}, which is about to run, is a write of a request whose id has ended. */
     void checkExecution(Portal portal) {
-        hasExecution = true;
-        if (AccessControl.isWrite(portal.getPlan())) {
-            checkWrite(settings.peekRequestId());
+        previousStatement = portal.getStatement();
+        continuesRequest |= lastHashUnderId != null && lastHashUnderId.equals(previousStatement.getPredecessorHash());
+        lastHashUnderId = null;
+        if (continuesRequest && AccessControl.isWrite(portal.getPlan()) && settings.peekRequestId() == null) {
+            throw SqlError.of(
+                            SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                            "the driver ended the pipeline of tidemark.request_id before this write, which has not run")
+                    .withHint(
+                            "Earlier writes of the request stay committed. Send the request between BEGIN and COMMIT.")
+                    .toException();
         }
         if (isRequestStatement(portal.getPlan())) {
             settings.markRequestStatement(portal.getPlan().getKind() == StatementKind.QUERY
@@ -88,74 +69,16 @@ final class SplitRequestGuard {
         }
     }
 
-    private void checkWrite(TransactionId.@Nullable Request id) {
-        if (id == null && continuesRequest) {
-            throw SqlError.of(
-                            SqlState.NO_ACTIVE_SQL_TRANSACTION,
-                            "the driver ended the pipeline of tidemark.request_id before this write, which has not run")
-                    .withHint("Earlier writes of the request stay committed. " + BLOCK_HINT)
-                    .toException();
-        }
-        if (id != null && probableAssignmentNumber == settings.getRequestIdAssignmentNumber()) {
-            probableAssignmentNumber = 0;
-            // If the write is unrelated after all, the stored result would acknowledge it without running it.
-            if (resources
-                            .coordinator()
-                            .getOutcomes()
-                            .findCommitted(id, resources.activity().getCancellation())
-                    != null) {
-                throw OutcomeErrors.createAmbiguousContinuation(id).toException();
-            }
-        }
-    }
-
-    /**
-     * Fails a pipeline outside a block if pgJDBC may send the rest of its call to another connection of a pooler, where nothing
-     * would keep a resubmission from writing again. The driver sends nothing after an error.
-     *
-     * @param hasReplay whether the pipeline has repeated a committed transaction
-     */
-    void checkPooledPipeline(boolean hasReplay) {
-        if (isDirectPgJdbc
-                || !syncs.isPipelineFull()
-                || settings.peekRequestId() == null
-                || !(syncs.hasUpdateRowLimit()
-                        || settings.getValues()
-                                .getValue(Setting.APPLICATION_NAME)
-                                .equals(PGJDBC_APPLICATION_NAME))) {
-            return;
-        }
-        if (hasReplay) {
-            throw SqlError.of(
-                            SqlState.REQUEST_TOO_OLD,
-                            "the first 255 statements of this request are committed, and tidemark.request_id cannot tell whether any later ones are")
-                    .withHint("Check the data. " + BLOCK_HINT)
-                    .toException();
-        }
-        if (!settings.hasCommittedRequest()) {
-            throw SqlError.of(
-                            SqlState.NO_ACTIVE_SQL_TRANSACTION,
-                            "the driver ended the pipeline of tidemark.request_id after 255 statements, before any write")
-                    .withHint(BLOCK_HINT)
-                    .toException();
-        }
-    }
-
     /** Call it before ReadyForQuery is sent, so that pending input proves that the client has not waited for it. */
-    void endPipeline(boolean hasError) {
+    void endPipeline() {
         SessionSettings.RequestIdEnd end = settings.takeRequestIdEnd();
-        boolean hasExpired = end == SessionSettings.RequestIdEnd.EXPIRED;
-        followsRequest = (continuesRequest || hasExpired) && !hasError;
-        continuesRequest = ((continuesRequest || end == SessionSettings.RequestIdEnd.REFUSED) && reader.hasInput())
-                || (isDirectPgJdbc && end == SessionSettings.RequestIdEnd.FAILED && reader.isQueryOrSyncPending());
-        // In simple mode the driver sends a lone Sync only between two statements of a call.
-        continuesSimpleCall = isDirectPgJdbc
-                && hasExpired
-                && ((continuesSimpleCall && !hasExecution) || reader.isQueryOrSyncPending())
-                && settings.resumeRequestId();
-        hasExecution = false;
-        probableAssignmentNumber = 0;
-        syncs.endPipeline(hasError);
+        if (previousStatement != null
+                && hasLinkedStatement
+                && (continuesRequest || end == SessionSettings.RequestIdEnd.EXPIRED)) {
+            lastHashUnderId = previousStatement.getTextHash();
+        }
+        continuesRequest = (continuesRequest || end == SessionSettings.RequestIdEnd.REFUSED) && reader.hasInput();
+        previousStatement = null;
     }
 
     private static boolean isRequestStatement(CompiledStatement statement) {

@@ -28,10 +28,6 @@ public final class SessionSettings {
 
     private @Nullable SettingValues reported;
     private @Nullable RequestId requestId;
-
-    /** The id that has ended with the previous pipeline. */
-    private @Nullable RequestId expiredRequestId;
-
     private @Nullable RequestIdEnd requestIdEnd;
     private long requestIdAssignmentNumber;
     private long commitTimestamp;
@@ -43,8 +39,6 @@ public final class SessionSettings {
     public enum RequestIdEnd {
         /** It ended with its pipeline. */
         EXPIRED,
-        /** Its pipeline got an error. */
-        FAILED,
         /** Its assignment got an error. */
         REFUSED
     }
@@ -188,9 +182,6 @@ public final class SessionSettings {
      * @param mayBeRepeated whether drivers answer the error by sending the pipeline again
      */
     public void failPipeline(boolean mayBeRepeated) {
-        if (requestId != null && requestIdEnd == null) {
-            requestIdEnd = RequestIdEnd.FAILED;
-        }
         retainRequestIdIf(id -> mayBeRepeated && id.awaitRepetition());
     }
 
@@ -269,16 +260,6 @@ public final class SessionSettings {
         }
     }
 
-    /** Makes the id that has ended with the previous pipeline cover the current one too. Returns false if there is none. */
-    public boolean resumeRequestId() {
-        if (expiredRequestId == null) {
-            return false;
-        }
-        requestId = expiredRequestId;
-        expiredRequestId = null;
-        return true;
-    }
-
     /** Returns how a request id has ended since the previous call, or null. */
     public @Nullable RequestIdEnd takeRequestIdEnd() {
         RequestIdEnd end = requestIdEnd;
@@ -302,9 +283,7 @@ public final class SessionSettings {
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */
     public void endPipeline(TransactionPosition position, BiConsumer<String, String> reporter) {
-        expiredRequestId = null;
         if (requestId != null && !requestId.endPipeline(position)) {
-            expiredRequestId = position.isInBlock() ? null : requestId;
             requestId = null;
             requestIdEnd = RequestIdEnd.EXPIRED;
         }

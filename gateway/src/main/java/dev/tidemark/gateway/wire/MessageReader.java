@@ -116,11 +116,6 @@ public final class MessageReader {
         return pollBytes(1);
     }
 
-    /** Returns whether any part of the next message has arrived, and that is a Query or a Sync. */
-    public boolean isQueryOrSyncPending() {
-        return hasInput() && (input.get(input.position()) == 'Q' || input.get(input.position()) == 'S');
-    }
-
     /** Returns whether the next message has arrived and is a Sync. */
     public boolean isSyncNext() {
         return hasMessage() && input.get(input.position()) == 'S';

@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.clients;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -188,7 +189,7 @@ class BatchBoundaryTest extends AtomicModeFixture {
         try (Connection connection = DriverManager.getConnection(url)) {
             String request = "SET LOCAL tidemark.request_id = 'long';" + "SELECT 1;".repeat(300) + INCREMENT;
             executeAll(connection, request, request);
-            assertThat(sumVersions()).isOne();
+            expectFailure("K178", () -> assertThat(sumVersions()).isOne());
         }
     }
 

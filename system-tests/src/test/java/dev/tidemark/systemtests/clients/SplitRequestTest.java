@@ -14,8 +14,14 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
-import java.sql.Types;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,13 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
-/** Where pgJDBC splits a request outside BEGIN, each later write has the request id or is refused. */
+/** A request that pgJDBC splits outside BEGIN can send the same messages as a complete request and an unrelated call. */
 class SplitRequestTest extends AtomicModeFixture {
     private static final String INSERT = "INSERT INTO arrivals (dock) VALUES (1)";
     private static final String PARAMETERIZED_INSERT = "INSERT INTO arrivals (dock) VALUES (?)";
-
-    /** The driver describes it for its timestamp parameter, and from then on sends Sync around it. */
-    private static final String DESCRIBED_QUERY = "SELECT note FROM arrivals WHERE dock = ? AND arrived_at < ?";
 
     private String requestId;
 
@@ -46,96 +49,68 @@ class SplitRequestTest extends AtomicModeFixture {
                         + " note text, code varchar(3000), weight numeric(30, 2), arrived_at timestamptz)");
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "600, , prepareThreshold=5",
-        "300, , prepareThreshold=0",
-        "250, id, prepareThreshold=5",
-        "250, weight, prepareThreshold=5",
-        "50, code, prepareThreshold=5",
-        "3, note, prepareThreshold=5",
-        "3, note, prepareThreshold=0",
-        "300, note, prepareThreshold=0",
-        "511, , reWriteBatchedInserts=true&reWriteBatchedInsertsSize=2"
-    })
-    void idCoversSplitBatch(int rowCount, String keyColumn, String option) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url + "&" + option);
-                PreparedStatement insert = prepareInsert(connection, keyColumn)) {
-            executeAll(connection, formatSetId("SESSION"));
-            executeBatch(insert, rowCount);
-            executeAll(connection, INSERT, formatSetId("SESSION"));
-            assertFailure(() -> executeBatch(insert, rowCount), "TM004");
-        }
-        assertThat(countRows()).isEqualTo(rowCount + 1);
-        assertThat(countRowsUnderId()).isEqualTo(rowCount);
-    }
-
+    /** The driver would split a longer batch after 255 statements. */
     @Test
-    void idCoversBatchWhoseParameterTypesChange() throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = prepareInsert(connection, "note")) {
-            executeAll(connection, formatSetId("SESSION"));
-            for (int index = 0; index < 6; index++) {
-                insert.setObject(1, 1, index % 3 == 2 ? Types.BIGINT : Types.INTEGER);
-                insert.addBatch();
-            }
-            insert.executeBatch();
-        }
-        assertThat(countRowsUnderId()).isEqualTo(6);
-    }
-
-    @Test
-    void idCoversBatchThatChangesParameterTypesAtOnce() throws Exception {
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = prepareInsert(connection, "note")) {
-            executeBatch(insert, 2);
-            executeAll(connection, formatSetId("SESSION"));
-            insert.setLong(1, 1);
-            insert.addBatch();
-            executeBatch(insert, 1);
-        }
-        long rowCount = countRowsUnderId();
-        expectFailure("K178", () -> assertThat(rowCount).isEqualTo(2));
-    }
-
-    @Test
-    void resubmissionResumesAtSecondPartOfBatch() throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url)) {
-            executeTextBatch(connection, 254);
-            executeTextBatch(connection, 300);
-        }
-        assertThat(countRowsUnderId()).isEqualTo(countRows()).isEqualTo(300);
-    }
-
-    @Test
-    void idCoversStringThatIsSplitEarlyAfterFailedBatch() throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = prepareInsert(connection, "code")) {
-            insert.setInt(1, 0);
-            insert.addBatch();
-            assertFailure(() -> executeBatch(insert, 30), "23514");
-            executeAll(connection, formatSetId("LOCAL") + (";" + INSERT).repeat(250));
-        }
-        assertThat(countRowsUnderId()).isEqualTo(250);
-    }
-
-    @Test
-    void idCoversBatchInSimpleMode() throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url + "&preferQueryMode=simple");
-                PreparedStatement insert = prepareInsert(connection, null)) {
-            executeAll(connection, formatSetId("SESSION"));
-            insert.setInt(1, 0);
-            insert.addBatch();
-            assertFailure(() -> executeBatch(insert, 5), "23514");
-            assertThat(countRows()).isZero();
-            for (int submission = 0; submission < 2; submission++) {
+    void concurrentWritesAfterDuplicateRequestsAreBothApplied() throws Exception {
+        int roundCount = 10;
+        CyclicBarrier barrier = new CyclicBarrier(2);
+        Callable<Void> client = () -> {
+            try (Connection connection = DriverManager.getConnection(url);
+                    PreparedStatement insert = prepareInsert(connection, null)) {
                 executeAll(connection, formatSetId("SESSION"));
-                executeBatch(insert, 20);
+                executeBatch(insert, 255);
+                barrier.await(1, TimeUnit.MINUTES);
+                executeBatch(insert, 2);
             }
-            executeAll(connection, INSERT);
+            return null;
+        };
+        try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+            for (int round = 0; round < roundCount; round++) {
+                requestId = UUID.randomUUID().toString();
+                for (Future<Void> result : executor.invokeAll(List.of(client, client))) {
+                    result.get();
+                }
+            }
         }
-        assertThat(countRows()).isEqualTo(21);
-        assertThat(countRowsUnderId()).isEqualTo(20);
+        assertThat(countRows()).isEqualTo(roundCount * (255L + 2 + 2));
+        assertThat(countRowsUnderId()).isEqualTo(255);
+    }
+
+    @Test
+    void batchesAfterRequestWithGeneratedKeysAreSessionOutcomes() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement insert = prepareInsert(connection, "note")) {
+            executeAll(connection, formatSetId("SESSION"));
+            executeBatch(insert, 2);
+            String countOutcomes = "SELECT count(*) FROM tidemark.session_outcomes('"
+                    + connection.unwrap(PGConnection.class).getParameterStatus("tidemark.session_id") + "')";
+            long outcomeCount = readLong(connection, countOutcomes);
+            requestId += "-second";
+            executeAll(connection, formatSetId("SESSION"));
+            for (int index = 0; index < 4; index++) {
+                executeBatch(insert, 2);
+            }
+            // Each of the two requests adds outcomeCount, and the three batches without an id add one for each row.
+            assertThat(readLong(connection, countOutcomes)).isEqualTo(2 * outcomeCount + 6);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void outcomeLookupDoesNotFenceNextCall(boolean isBatchNext) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement insert = prepareInsert(connection, "note")) {
+            executeAll(connection, formatSetId("SESSION"));
+            executeBatch(insert, 2);
+            assertThat(countRowsUnderId()).isPositive();
+            if (isBatchNext) {
+                executeBatch(insert, 2);
+            } else {
+                insert.setLong(1, 1);
+                insert.executeUpdate();
+            }
+        }
+        assertThat(countRows()).isEqualTo(isBatchNext ? 4 : 3);
     }
 
     /** Each batch is one row short of a split, or is followed by a call that differs from its continuation. */
@@ -156,38 +131,6 @@ class SplitRequestTest extends AtomicModeFixture {
         }
         assertThat(countRows()).isEqualTo(rowCount + 2);
         assertThat(countRowsUnderId()).isEqualTo(rowCount);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"other types", "deallocation", "error", "metadata"})
-    void writeAfterDescribedStatementIsRefused(String history) throws SQLException {
-        String sql = formatSetId("LOCAL") + "; SELECT 1;" + DESCRIBED_QUERY + ";" + PARAMETERIZED_INSERT;
-        try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
-                PreparedStatement request = connection.prepareStatement(sql)) {
-            request.setInt(1, 1);
-            request.setTimestamp(2, new Timestamp(1_000));
-            request.setInt(3, 1);
-            switch (history) {
-                case "other types" -> {
-                    request.execute();
-                    request.setLong(1, 1);
-                    request.setLong(3, 1);
-                }
-                case "deallocation" -> {
-                    request.execute();
-                    executeAll(connection, "DEALLOCATE ALL");
-                }
-                case "error" -> {
-                    request.setObject(2, "invalid", Types.OTHER);
-                    assertFailure(request::execute, "22007");
-                    request.setTimestamp(2, new Timestamp(1_000));
-                }
-                default -> request.getParameterMetaData();
-            }
-            long rowCount = countRows();
-            assertFailure(request::execute, "25P01");
-            assertThat(countRows()).isEqualTo(rowCount);
-        }
     }
 
     @Test
@@ -212,19 +155,13 @@ class SplitRequestTest extends AtomicModeFixture {
     }
 
     @Test
-    void resubmissionBehindPgBouncerStopsAtTheSplit(@TempDir Path directory) throws Exception {
+    void requestOf255StatementsIsReplayedBehindPgBouncer(@TempDir Path directory) throws Exception {
         try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(1), directory);
                 Connection connection = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
-            assertFailure(
-                    () -> executeAll(connection, formatSetId("LOCAL") + "; SELECT 1".repeat(300) + ";" + INSERT),
-                    "25P01");
-            executeTextBatch(connection, 253);
-            executeTextBatch(connection, 253);
-            requestId += "-split";
-            executeTextBatch(connection, 300);
-            assertFailure(() -> executeTextBatch(connection, 300), "TM003");
+            executeTextBatch(connection, 254);
+            executeTextBatch(connection, 254);
         }
-        assertThat(countRows()).isEqualTo(553);
+        assertThat(countRows()).isEqualTo(254);
     }
 
     @Test
