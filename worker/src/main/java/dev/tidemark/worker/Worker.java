@@ -49,6 +49,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
 
     private final int nodeId;
     private final RecordFile<Topology> topologyFile;
+    private final Topology initialTopology;
     private final FrontierWaiters waiters = new FrontierWaiters();
     private final ReplicaContext context;
     private final ReadService reads;
@@ -66,11 +67,14 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** The version of the last topology that the supervisors were reconciled with. No earlier one removes a replica. */
     private volatile long reconciledVersion;
 
-    private Worker(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) throws IOException {
+    private Worker(
+            WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters, boolean isDirectoryVerified)
+            throws IOException {
         Path directory = Files.createDirectories(options.directory().toAbsolutePath());
         nodeId = options.nodeId();
         topologyFile = new RecordFile<>(directory.resolve("topology"), Codec.of(Topology.class));
-        newestTopology = new AtomicReference<>(readStoredTopology(topologyFile));
+        initialTopology = readStoredTopology(topologyFile);
+        newestTopology = new AtomicReference<>(isDirectoryVerified ? initialTopology : Topology.UNINITIALIZED);
         BackgroundPools pools =
                 new BackgroundPools(options.threadCount(), options.memoryBytes(), options.statementMemory());
         EntryApplier applier = new EntryApplier(this::updateTopology, pools.getApplyPool());
@@ -89,9 +93,19 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
 
     /** Registers the worker's calls and returns at once. The replicas recover in the background. */
     public static Worker open(WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters) {
+        return open(options, transport, feed, meters, true);
+    }
+
+    /** Unless {@code isDirectoryVerified}, the worker opens no replica before the first {@link #updateTopology}. */
+    public static Worker open(
+            WorkerOptions options,
+            Transport transport,
+            LogFeed feed,
+            MeterRegistry meters,
+            boolean isDirectoryVerified) {
         Worker worker;
         try {
-            worker = new Worker(options, transport, feed, meters);
+            worker = new Worker(options, transport, feed, meters, isDirectoryVerified);
         } catch (IOException e) {
             throw new UncheckedIOException("opening the worker directory " + options.directory() + " failed", e);
         }
@@ -124,6 +138,11 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 .map(supervisor -> supervisor.getStatus(topologyVersion))
                 .sorted(Comparator.comparingInt(PartitionStatus::partition))
                 .toList();
+    }
+
+    /** Returns the topology that the directory held when this worker opened it. */
+    public Topology getInitialTopology() {
+        return initialTopology;
     }
 
     public long getTopologyVersion() {

@@ -34,8 +34,7 @@ public final class ReplicaStore implements Closeable {
         try {
             quarantine = new Quarantine(directory.resolve("quarantine"), stateFile);
             snapshotFile = new SnapshotFile(directory, quarantine);
-            log = new SegmentLog(
-                    directory, segmentBytes, snapshotFile.getLastEntry().index(), quarantine);
+            log = new SegmentLog(directory, segmentBytes, snapshotFile.getLastEntry(), quarantine);
         } catch (IOException failure) {
             stateFile.close();
             throw failure;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,15 @@ final class Segment implements Closeable {
 
     private final Path file;
     private final FileChannel channel;
-    private final long firstIndex;
     private final long salt;
+
+    /** Only recovery changes it, before another thread can see this segment. */
+    private long firstIndex;
+
     /** The position of each durable record, followed by the end of the last one. Guarded by itself. */
     private final LongArrayList positions = LongArrayList.of(HEADER_BYTES);
 
-    private record Record(RecordHeader header, StoredEntry entry) {}
+    private record Record(long position, RecordHeader header, StoredEntry entry) {}
 
     private Segment(Path file, long firstIndex, long salt) throws IOException {
         this.file = file;
@@ -110,6 +114,31 @@ final class Segment implements Closeable {
         }
     }
 
+    /**
+     * Makes this segment start at the last entry of the snapshot, or at the next, if an earlier record is invalid. That entry must have
+     * the snapshot's term, which proves that the later ones continue the snapshot. It must precede {@link #scanRecords}.
+     */
+    void skipCoveredDamage(EntryId snapshotEntry) throws IOException {
+        long fileBytes = channel.size();
+        long position = HEADER_BYTES;
+        for (long index = firstIndex; index <= snapshotEntry.index(); index++) {
+            Record record = readRecord(position, fileBytes);
+            if (record == null || record.entry().index() != index) {
+                Record next = findRecord(position, header -> header.index() >= snapshotEntry.index());
+                if (next != null
+                        && next.header().index() <= snapshotEntry.index() + 1
+                        && next.header().term() == snapshotEntry.term()) {
+                    firstIndex = next.header().index();
+                    synchronized (positions) {
+                        positions.set(0, next.position());
+                    }
+                }
+                return;
+            }
+            position += RecordHeader.BYTES + record.header().payloadBytes();
+        }
+    }
+
     /** Reads and verifies records up to the first invalid one. */
     void scanRecords(Consumer<StoredEntry> consumer) throws IOException {
         long fileBytes = channel.size();
@@ -128,18 +157,23 @@ final class Segment implements Closeable {
      * once, so it is corrupt, and not torn by a crash.
      */
     boolean hasLaterBatch() throws IOException {
+        return findRecord(getSizeBytes(), RecordHeader::startsBatch) != null;
+    }
+
+    /** Returns the first valid record from {@code startPosition} on whose header passes {@code filter}, or null. */
+    private @Nullable Record findRecord(long startPosition, Predicate<RecordHeader> filter) throws IOException {
         long fileBytes = channel.size();
-        for (long start = getSizeBytes(); start < fileBytes; start += FileIo.TRANSFER_BYTES) {
+        for (long start = startPosition; start < fileBytes; start += FileIo.TRANSFER_BYTES) {
             int length = (int) Math.min(FileIo.TRANSFER_BYTES, fileBytes - start);
             ByteBuffer window = ByteBuffer.wrap(FileIo.readBytes(channel, start, length + Long.BYTES));
             for (int offset = 0; offset < length; offset++) {
                 Record record = window.getLong(offset) == salt ? readRecord(start + offset, fileBytes) : null;
-                if (record != null && record.header().startsBatch()) {
-                    return true;
+                if (record != null && filter.test(record.header())) {
+                    return record;
                 }
             }
         }
-        return false;
+        return null;
     }
 
     /** Writes {@code entries} through {@code buffer} and makes them durable with one fdatasync. */
@@ -218,7 +252,8 @@ final class Segment implements Closeable {
         if (header.checksum() != RecordHeader.computeChecksum(headerBytes, payload)) {
             return null;
         }
-        return new Record(header, new StoredEntry(header.term(), header.index(), header.isMembership(), payload));
+        return new Record(
+                position, header, new StoredEntry(header.term(), header.index(), header.isMembership(), payload));
     }
 
     private void writeBuffered(byte[] bytes, ByteBuffer buffer) throws IOException {

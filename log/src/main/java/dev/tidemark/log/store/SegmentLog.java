@@ -31,13 +31,14 @@ public final class SegmentLog implements Closeable {
 
     private @Nullable Segment writableSegment;
 
-    SegmentLog(Path directory, int segmentBytes, long snapshotIndex, Quarantine quarantine) throws IOException {
+    SegmentLog(Path directory, int segmentBytes, EntryId snapshotEntry, Quarantine quarantine) throws IOException {
+        long snapshotIndex = snapshotEntry.index();
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         spareFiles = new SpareFiles(directory, segmentBytes);
         lastEntry = new EntryId(0, snapshotIndex);
         new SegmentRecovery(directory, spareFiles, quarantine)
-                .recoverSegments(snapshotIndex, this::publishEntry)
+                .recoverSegments(snapshotEntry, this::publishEntry)
                 .forEach(segment -> segmentsByFirstIndex.put(segment.getFirstIndex(), segment));
         firstIndex = segmentsByFirstIndex.isEmpty() ? snapshotIndex + 1 : segmentsByFirstIndex.firstKey();
         spareFiles.prepareFirstFile();

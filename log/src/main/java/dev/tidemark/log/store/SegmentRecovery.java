@@ -28,10 +28,14 @@ final class SegmentRecovery {
     }
 
     /** Returns the non-empty valid segments in order, and passes each of their entries to {@code consumer}. */
-    List<Segment> recoverSegments(long snapshotIndex, Consumer<StoredEntry> consumer) throws IOException {
+    List<Segment> recoverSegments(EntryId snapshotEntry, Consumer<StoredEntry> consumer) throws IOException {
+        long snapshotIndex = snapshotEntry.index();
         List<Segment> remaining = openSegments(snapshotIndex);
         while (remaining.size() > 1 && remaining.get(1).getFirstIndex() <= snapshotIndex + 1) {
             spareFiles.discardSegment(remaining.removeFirst());
+        }
+        if (!remaining.isEmpty()) {
+            remaining.getFirst().skipCoveredDamage(snapshotEntry);
         }
         List<Segment> valid = new ArrayList<>();
         while (!remaining.isEmpty()

@@ -110,6 +110,36 @@ class ReplicaStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 9, 10})
+    void skipsACorruptEntryThatTheSnapshotCovers(int corruptIndex) throws IOException {
+        List<StoredEntry> entries = writeBatches(40, 1);
+        try (ReplicaStore store = openStore(directory)) {
+            saveSnapshot(store, 10);
+        }
+        flipByte(findFirstSegment(), Segment.HEADER_BYTES + corruptIndex * RECORD_BYTES - 1);
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (ReplicaStore store = openStore(directory)) {
+                assertLogHolds(store.getLog(), entries.subList(10, entries.size()), 10);
+                assertThat(store.getStateFile().getState().hasLostData()).isFalse();
+                entries.addAll(appendBatch(store.getLog(), 1, 1, PAYLOAD_BYTES));
+            }
+        }
+    }
+
+    @Test
+    void detectsDamageThatReachesPastTheSnapshot() throws IOException {
+        List<StoredEntry> entries = writeBatches(20, 1);
+        try (ReplicaStore store = openStore(directory)) {
+            saveSnapshot(store, 10);
+        }
+        for (int corruptIndex : List.of(10, 11)) {
+            flipByte(findFirstSegment(), Segment.HEADER_BYTES + corruptIndex * RECORD_BYTES - 1);
+        }
+        assertRecoversDamaged(entries.subList(0, 9));
+    }
+
     @Test
     void detectsAMissingSegmentAndACorruptSegmentHeader() throws IOException {
         writeBatches(20, 5);

@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import com.google.common.hash.Hashing;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.support.AtomicFiles;
 import dev.tidemark.server.support.FilePermissions;
@@ -25,6 +26,8 @@ final class DataDirectory implements AutoCloseable {
     static final String REMEDY =
             "keep it, because it may be the only copy, and set 'data-dir' to a new directory to join without it";
 
+    private static final String WORKER_REMEDY =
+            "move it elsewhere, and the node will copy its partitions from the cluster";
     private static final String LOG_ID_FILE_NAME = "log-id";
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
@@ -34,6 +37,9 @@ final class DataDirectory implements AutoCloseable {
     private final Path path;
     private final ProcessLock lock;
     private @Nullable String checkedLogId;
+
+    /** Whether the worker's directory existed without a log id, as in 0.3.0, and has not been compared with the cluster yet. */
+    private boolean hasUnverifiedWorkerData;
 
     private DataDirectory(Path path, ProcessLock lock) {
         this.path = path;
@@ -97,6 +103,44 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
+    synchronized boolean isWorkerDirectoryVerified() {
+        return !hasUnverifiedWorkerData;
+    }
+
+    /**
+     * Ties a worker's directory that has no log id to the log of {@link #checkLogId}, and fails if its {@code stored} topology cannot be
+     * an earlier one of this cluster. Returns false while {@code current} has no partitions to compare.
+     */
+    synchronized boolean verifyWorkerDirectory(Topology stored, Topology current, NodeConfig config) {
+        if (!hasUnverifiedWorkerData) {
+            return true;
+        }
+        if (stored.getPartitionCount() > 0) {
+            if (current.getPartitionCount() == 0) {
+                return false;
+            }
+            Topology.Node storedNode = stored.nodes().get(config.id());
+            if (stored.getPartitionCount() != current.getPartitionCount()
+                    || (storedNode != null && !storedNode.address().equals(config.address()))) {
+                throw new OperatorException(
+                        "%s holds data from another cluster, which has %d partitions and the nodes %s; %s",
+                        getWorkerDirectory(),
+                        stored.getPartitionCount(),
+                        stored.nodes().values().stream()
+                                .map(Topology.Node::address)
+                                .toList(),
+                        WORKER_REMEDY);
+            }
+        }
+        hasUnverifiedWorkerData = false;
+        try {
+            storeLogId(Objects.requireNonNull(checkedLogId));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return true;
+    }
+
     /** Returns the id that {@link #checkLogId} recorded, or null. */
     @Nullable
     String findLogId() throws IOException {
@@ -112,16 +156,16 @@ final class DataDirectory implements AutoCloseable {
     /** The worker's directory has its own copy of the id, because it may be another disk. */
     private void checkWorkerLogId() throws IOException {
         String workerLogId = readLogId(getWorkerDirectory());
+        hasUnverifiedWorkerData = workerLogId == null && Files.exists(getWorkerDirectory());
         if (workerLogId != null && !workerLogId.equals(findLogId())) {
             throw new OperatorException(
-                    "%s holds data from another cluster's log %s, but this node follows the log %s; move it elsewhere, and the node"
-                            + " will copy its partitions from the cluster",
-                    getWorkerDirectory(), workerLogId, Objects.requireNonNull(findLogId()));
+                    "%s holds data from another cluster's log %s, but this node follows the log %s; %s",
+                    getWorkerDirectory(), workerLogId, Objects.requireNonNull(findLogId()), WORKER_REMEDY);
         }
     }
 
     private void storeLogId(String logId) throws IOException {
-        for (Path directory : List.of(path, getWorkerDirectory())) {
+        for (Path directory : hasUnverifiedWorkerData ? List.of(path) : List.of(path, getWorkerDirectory())) {
             if (Files.exists(directory) && readLogId(directory) == null) {
                 AtomicFiles.write(directory.resolve(LOG_ID_FILE_NAME), appendChecksum(logId + "\n"));
             }

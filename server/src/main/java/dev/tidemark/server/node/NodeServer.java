@@ -114,7 +114,11 @@ final class NodeServer implements AutoCloseable {
                 statementMemory,
                 budget.processorCount());
         return Worker.open(
-                options, transport, new RemoteLogFeed(transport, controller::getLogReplicas, config.id()), registry);
+                options,
+                transport,
+                new RemoteLogFeed(transport, controller::getLogReplicas, config.id()),
+                registry,
+                directory.isWorkerDirectoryVerified());
     }
 
     private synchronized void startGateway() {
@@ -186,7 +190,8 @@ final class NodeServer implements AutoCloseable {
             return;
         }
         adoptLogId(response.logId());
-        if (worker != null) {
+        if (worker != null
+                && directory.verifyWorkerDirectory(worker.getInitialTopology(), controller.getTopology(), config)) {
             worker.updateTopology(controller.getTopology());
             if (response.available()) {
                 worker.allowRemovals(controller.getTopology());

@@ -3,15 +3,20 @@ package dev.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.TestSettings;
+import dev.tidemark.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +122,38 @@ class DataDirectoryTest {
             assertThatThrownBy(() -> directory.checkLogId(path.toString()))
                     .hasMessageContaining("may be the only copy");
         }
+    }
+
+    @Test
+    void tiesAWorkerDirectoryWithoutALogIdToTheLogOnlyIfItsTopologyFits() throws IOException {
+        NodeConfig config = NodeConfig.parse(TestSettings.create(path));
+        DataDirectory.open(config).close();
+        Path logIdFile = Files.createDirectory(path.resolve("worker")).resolve("log-id");
+        Topology current = createTopology(config.id(), config.address(), 4);
+        try (DataDirectory directory = DataDirectory.open(config)) {
+            directory.prepareWorkerDirectory();
+            directory.checkLogId("first");
+            for (Topology foreign : List.of(
+                    createTopology(config.id(), config.address(), 6),
+                    createTopology(config.id(), new NodeAddress("other", 1), 4))) {
+                assertThatThrownBy(() -> directory.verifyWorkerDirectory(foreign, current, config))
+                        .hasMessageContaining("another cluster");
+            }
+            assertThat(directory.verifyWorkerDirectory(current, Topology.UNINITIALIZED, config))
+                    .isFalse();
+            assertThat(logIdFile).doesNotExist();
+
+            assertThat(directory.verifyWorkerDirectory(current, current, config))
+                    .isTrue();
+            assertThat(logIdFile).content().startsWith("first");
+        }
+    }
+
+    private static Topology createTopology(int nodeId, NodeAddress address, int partitionCount) {
+        return new Topology(
+                1,
+                Map.of(nodeId, new Topology.Node(nodeId, address, Set.of(Topology.Role.WORKER))),
+                Collections.nCopies(partitionCount, List.of(nodeId)));
     }
 
     private static DataDirectory open(Settings settings) throws IOException {

@@ -1,0 +1,21 @@
+# Suspected bugs of storage
+
+## A corrupt log entry below the snapshot
+
+Reproduced and fixed: [K262](bug-k262-corrupt-entry-below-snapshot.md).
+
+## A run file that is truncated on a running node
+
+The tester of operations, a model, saw the whole node stop with 70, where a wrong checksum stops one partition. It is left so. Runs are mapped, and compiled code
+throws the `InternalError` of a missing page later than the access: in an experiment on JDK 25 it escaped a `catch` around the access. It can therefore interrupt
+any code of that thread, including an update of state that other partitions share.
+
+## The tester's other checks
+
+| Suspicion | Result |
+|---|---|
+| Another cluster's `worker` directory | Refused with its `log-id`. Without it: [K263](bug-k263-foreign-worker-directory-without-log-id.md), with no wrong read |
+| A node with a reused id commits SQL | Reproduced if it starts before the id is registered, and reported as a bug of its own |
+| A replica reports `serving` at a stale checkpoint | Nothing found |
+| Damaged files, also at the source of a copy | Nothing found |
+| A drain whose replacement dies | Nothing found |
