@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.load;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -54,6 +55,12 @@ class LargeValuesTest extends SingleNodeFixture {
             assertNodeSurvived(executeForOutcome(
                     connection, "SELECT %s(%s) IS NULL FROM %s".formatted(function, ARGUMENTS, PADDED_VALUE)));
         }
+    }
+
+    @Test
+    void arrayCastCountsPaddingAsItExpandsIt() throws Exception {
+        String outcome = executeForOutcome(connection, "SELECT cardinality(x::json[]) FROM " + PADDED_ARRAY);
+        expectFailure("K264", () -> assertNodeSurvived(outcome));
     }
 
     @Test
