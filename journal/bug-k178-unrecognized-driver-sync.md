@@ -9,5 +9,6 @@ Open. The remainder of [K171](bug-k171-write-separated-from-request-id.md), foun
   - Every batch with variable-length keys ends where the driver would split it, so the id passed to all later ones. `session_outcomes` omitted them, and they got TM004 after a look-up or TM003 after the retention.
   - Behind PgBouncer, a complete request of 255 statements got TM003 instead of its stored results.
 - **Why no better estimate exists.** The messages of the two cases are identical. Resuming the id can lose an unrelated write, and refusing the write fails a correct program.
+- **Simple mode.** The reverted change resumed the id only if the next Query had arrived, which the same tester showed to depend on packet timing. A session's id now always ends with its first write. The refusal of [K175](bug-k175-write-after-refused-request-id.md) still depends on timing: a Query that arrives after the previous response looks like a new call of a client that has handled the error, which must succeed.
 - **Test.** `BatchBoundaryTest.localIdCoversABatchThatTheDriverSplitsForItsSize`, which is expected to fail.
-  `SplitRequestTest` has the three regressions, each seen to fail before the revert.
+  `SplitRequestTest` has the three regressions, each seen to fail before the revert, and expected failures for the other splits.

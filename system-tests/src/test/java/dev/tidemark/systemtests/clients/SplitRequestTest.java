@@ -174,6 +174,43 @@ class SplitRequestTest extends AtomicModeFixture {
         expectFailure("K178", () -> assertThat(rowCount).isEqualTo(300));
     }
 
+    @ParameterizedTest
+    @CsvSource({"note, extended", ", simple"})
+    void idCoversBatchThatIsSplitAfterEachRow(String keyColumn, String queryMode) throws Exception {
+        try (Connection connection = DriverManager.getConnection(url + "&preferQueryMode=" + queryMode);
+                PreparedStatement insert = prepareInsert(connection, keyColumn)) {
+            executeAll(connection, formatSetId("SESSION"));
+            executeBatch(insert, 3);
+        }
+        long rowCount = countRowsUnderId();
+        expectFailure("K178", () -> assertThat(rowCount).isEqualTo(3));
+    }
+
+    @Test
+    void delayedWriteAfterRefusedIdDoesNotRun() throws Exception {
+        try (Connection connection =
+                DriverManager.getConnection(url + "&preferQueryMode=simple&sslmode=disable&socketFactory="
+                        + DelayedInsertSocketFactory.class.getName())) {
+            assertFailure(() -> executeTextBatch(connection, 1), "25P01");
+        }
+        long rowCount = countRows();
+        expectFailure("K178", () -> assertThat(rowCount).isZero());
+    }
+
+    /** The driver describes the query for its timestamp parameter, and from then on sends Sync around it. */
+    @Test
+    void writeThatIsPreparedAgainAfterSplitIsRefused() throws Exception {
+        try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
+                PreparedStatement request = connection.prepareStatement(formatSetId("LOCAL")
+                        + "; SELECT 1; SELECT note FROM arrivals WHERE arrived_at < ?;" + PARAMETERIZED_INSERT)) {
+            request.setTimestamp(1, new Timestamp(1_000));
+            request.setInt(2, 1);
+            request.execute();
+            request.setLong(2, 1);
+            expectFailure("K178", () -> assertFailure(request::execute, "25P01"));
+        }
+    }
+
     private String formatSetId(String scope) {
         return "SET " + scope + " tidemark.request_id = '" + requestId + "'";
     }
