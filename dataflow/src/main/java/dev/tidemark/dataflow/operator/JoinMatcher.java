@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.AbstractIterator;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -10,6 +11,8 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ final class JoinMatcher {
     private final @Nullable Evaluator residual;
     private final @Nullable RangeMatcher ranges;
     private final boolean outputsPairs;
+    private final boolean countsOnly;
     private final Row nullPadding;
 
     JoinMatcher(Plan.Join join) {
@@ -43,6 +47,7 @@ final class JoinMatcher {
         residual = join.residual() == null ? null : ExpressionCompiler.compile(join.residual());
         ranges = RangeMatcher.create(join);
         outputsPairs = kind == Plan.JoinKind.INNER || kind == Plan.JoinKind.LEFT;
+        countsOnly = !outputsPairs && residual == null;
         nullPadding = Row.of(new Object[rightKeys.rowWidth()]);
     }
 
@@ -60,13 +65,22 @@ final class JoinMatcher {
     }
 
     RowIndex createRightIndex(Execution execution) {
-        boolean countsOnly = !outputsPairs && residual == null;
         return new RowIndex(
                 rightKeys,
                 countsOnly
                         ? RowIndex.Storage.COUNTED
                         : ranges == null ? RowIndex.Storage.DECODED : RowIndex.Storage.SORTED,
                 execution);
+    }
+
+    /** Returns the approximate heap size of {@code row} in a bucket of {@link #selectCandidates}. */
+    long estimateRightRowBytes(Row row) {
+        return Execution.estimateBytes(row) + (ranges == null ? 0 : SortedRows.ENTRY_BYTES);
+    }
+
+    /** Returns whether the rows of one key of {@code right} may exceed the memory, so that {@link SpilledMatches} must read them. */
+    boolean needsStreaming(RowIndex right) {
+        return right.isSpilled() && !countsOnly;
     }
 
     /** Returns the key of a left row, or null if it can match nothing. */
@@ -81,7 +95,39 @@ final class JoinMatcher {
             output.add(new Update(widenLeftError(left.row()), left.diff()));
             return;
         }
-        boolean matched = key != null && joinPairs(left, key, right, context, output) > 0;
+        finishRow(left, key != null && joinPairs(left, key, right, context, output) > 0, output);
+    }
+
+    /** Returns the output of {@link #joinRow} on demand, for a {@code right} that {@link #needsStreaming}. */
+    Iterator<Update> iterateOutput(
+            Update left, @Nullable Bytes key, RowIndex right, SpilledMatches matches, StatementContext context) {
+        List<Update> output = new ArrayList<>(1);
+        if (key == null) {
+            joinRow(left, null, right, context, output);
+            return output.iterator();
+        }
+        Iterator<Update> candidates = matches.iterateCandidates(left.row(), key, right);
+        return new AbstractIterator<>() {
+            private long matchCount;
+            private boolean finished;
+
+            @Override
+            protected @Nullable Update computeNext() {
+                while (output.isEmpty() && candidates.hasNext()) {
+                    Update candidate = candidates.next();
+                    matchCount += joinPair(left, candidate, context, output) ? candidate.diff() : 0;
+                }
+                if (output.isEmpty() && !finished) {
+                    finished = true;
+                    addUnknownKeyErrors(left, right, output);
+                    finishRow(left, matchCount > 0, output);
+                }
+                return output.isEmpty() ? endOfData() : output.removeLast();
+            }
+        };
+    }
+
+    private void finishRow(Update left, boolean matched, List<Update> output) {
         if (testsExistence() && matched == (kind == Plan.JoinKind.SEMI)) {
             addExistenceRow(left.row(), left.diff(), output);
         }
@@ -94,7 +140,12 @@ final class JoinMatcher {
      * @param current the right rows after the changes; unused by an inner join
      */
     void joinRightChanges(
-            Update left, RowIndex changes, RowIndex current, StatementContext context, List<Update> output) {
+            Update left,
+            RowIndex changes,
+            RowIndex current,
+            SpilledMatches matches,
+            StatementContext context,
+            List<Update> output) {
         Bytes key = encodeLeftKey(left.row());
         if (key == null) {
             return;
@@ -103,7 +154,7 @@ final class JoinMatcher {
         if (matchChange == 0 || !testsExistence()) {
             return;
         }
-        long matchCount = countMatches(left.row(), current.getBucket(key), Math.max(matchChange, 0) + 1, context);
+        long matchCount = countMatches(left.row(), key, current, matches, Math.max(matchChange, 0) + 1, context);
         if (matchCount == 0 || matchCount == matchChange) {
             boolean appears = (matchCount > 0) == (kind == Plan.JoinKind.SEMI);
             addExistenceRow(left.row(), appears ? left.diff() : -left.diff(), output);
@@ -145,12 +196,16 @@ final class JoinMatcher {
         for (Update right : selectCandidates(left.row(), bucket, context)) {
             matchCount += joinPair(left, right, context, output) ? right.diff() : 0;
         }
+        addUnknownKeyErrors(left, index, output);
+        return matchCount;
+    }
+
+    private void addUnknownKeyErrors(Update left, RowIndex index, List<Update> output) {
         for (Update right : index.getUnknownKeyRows().getEntries()) {
             if (haveEqualKnownKeys(left.row(), right.row())) {
                 addError(left, right, ErrorRows.getError(right.row()), output);
             }
         }
-        return matchCount;
     }
 
     /** Adds the joined row or the error of two rows with equal keys, and returns whether they match. */
@@ -173,7 +228,7 @@ final class JoinMatcher {
         }
     }
 
-    private Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {
+    Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {
         return ranges == null ? bucket.getEntries() : ranges.selectCandidates(left, bucket, context);
     }
 
@@ -194,12 +249,19 @@ final class JoinMatcher {
     }
 
     /** Counts the matches of {@code left}, and may stop once it has found {@code sufficientCount}. */
-    private long countMatches(Row left, RowBucket bucket, long sufficientCount, StatementContext context) {
-        long matchCount = bucket.getUnlistedCount();
-        for (Update right : selectCandidates(left, bucket, context)) {
-            if (matchCount >= sufficientCount) {
-                break;
-            }
+    private long countMatches(
+            Row left,
+            Bytes key,
+            RowIndex index,
+            SpilledMatches matches,
+            long sufficientCount,
+            StatementContext context) {
+        long matchCount = countsOnly ? index.getBucket(key).getUnlistedCount() : 0;
+        Iterator<Update> candidates = needsStreaming(index)
+                ? matches.iterateCandidates(left, key, index)
+                : selectCandidates(left, index.getBucket(key), context).iterator();
+        while (matchCount < sufficientCount && candidates.hasNext()) {
+            Update right = candidates.next();
             matchCount += isMatch(left, right.row(), context) ? right.diff() : 0;
         }
         return matchCount;

@@ -11,6 +11,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +50,7 @@ final class JoinOperator implements Operator {
     private final Execution execution;
     private final Operator left;
     private final JoinRightState right;
+    private final SpilledMatches spilledMatches;
 
     /** The left rows, or null if they are looked up or never needed. */
     private @Nullable RowIndex leftRows;
@@ -67,6 +69,7 @@ final class JoinOperator implements Operator {
         this.execution = execution;
         this.left = node.left().start(execution);
         this.right = new JoinRightState(node.right(), matcher, execution, this::indexRightRow);
+        this.spilledMatches = new SpilledMatches(matcher, execution);
         if (execution.isLive() && !node.rightConstant()) {
             leftRows = new RowIndex(matcher.getLeftKeys(), RowIndex.Storage.ENCODED, execution);
         }
@@ -208,6 +211,13 @@ final class JoinOperator implements Operator {
         return Cursors.fromIterator(Iterators.concat(Iterators.transform(keys.iterator(), index::iterateRows)));
     }
 
+    private void closeRequest(JoinRightState.Request request) {
+        request.close();
+        if (request.temporary()) {
+            spilledMatches.clearCache();
+        }
+    }
+
     private void indexRightRow(Update update) {
         if (rightOperands != null) {
             rightOperands.applyUpdate(matcher.getRightKeys().encodeKey(update.row()), update);
@@ -272,14 +282,26 @@ final class JoinOperator implements Operator {
                 return Cursors.EMPTY;
             }
             Iterator<@Nullable Bytes> keys = probe.keys().iterator();
-            UpdateCursor output = execution.mapUpdates(UpdateCursor.of(probe.updates()), (update, rows) -> {
-                Bytes key = keys.next();
-                if (key != null) {
-                    keepLeftRow(key, update);
-                }
-                matcher.joinRow(update, key, matches, execution.getContext(), rows);
-            });
-            return Cursors.withCloseAction(output, probe.request()::close);
+            StatementContext context = execution.getContext();
+            UpdateCursor output = matcher.needsStreaming(matches)
+                    ? Cursors.fromIterator(Iterators.concat(Iterators.transform(
+                            probe.updates().iterator(),
+                            update -> matcher.iterateOutput(
+                                    update, trackLeftRow(update, keys), matches, spilledMatches, context))))
+                    : execution.mapUpdates(
+                            UpdateCursor.of(probe.updates()),
+                            (update, rows) ->
+                                    matcher.joinRow(update, trackLeftRow(update, keys), matches, context, rows));
+            return Cursors.withCloseAction(output, () -> closeRequest(probe.request()));
+        }
+
+        /** Keeps {@code update} under the next of {@code keys}, and returns that key. */
+        private @Nullable Bytes trackLeftRow(Update update, Iterator<@Nullable Bytes> keys) {
+            Bytes key = keys.next();
+            if (key != null) {
+                keepLeftRow(key, update);
+            }
+            return key;
         }
 
         /** Turns the rest of the join into a merge, which reads the spilled right rows once. */
@@ -306,6 +328,7 @@ final class JoinOperator implements Operator {
                     if (!pending.isEmpty()) {
                         return;
                     }
+                    spilledMatches.clearCache();
                     right.changeStrategy(timestamp);
                 }
                 pending.add(startProbe(batches.next()));
@@ -393,15 +416,16 @@ final class JoinOperator implements Operator {
                             key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
             UpdateCursor output = execution.mapUpdates(
                     hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice),
-                    (update, rows) ->
-                            matcher.joinRightChanges(update, slice.changes(), current, execution.getContext(), rows));
+                    (update, rows) -> matcher.joinRightChanges(
+                            update, slice.changes(), current, spilledMatches, execution.getContext(), rows));
             return Cursors.withCloseAction(output, () -> {
-                request.close();
+                closeRequest(request);
                 slice.changes().close();
             });
         }
 
         private Slice readSlice() {
+            spilledMatches.clearCache();
             Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>());
             int sliceSize = Math.min(MAX_SLICE_SIZE, execution.getLimits().maxJoinKeyCount());
             for (int changeCount = 0; changes.hasNext(); changeCount++) {
