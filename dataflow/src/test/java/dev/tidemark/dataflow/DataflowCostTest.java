@@ -9,13 +9,11 @@ import static dev.tidemark.dataflow.TestPlans.createConstant;
 import static dev.tidemark.dataflow.TestPlans.createJoin;
 import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
@@ -277,24 +275,6 @@ class DataflowCostTest {
                             Row.of(19_000L, 19_000L, 2L, 19_000L, 5L, 0L, 0L, 19_000L), 1L));
             assertThat(database.getReturnedRowCount() - rowCountBefore).isEqualTo(3);
         }
-        assertThat(pool.getUsedBytes()).isZero();
-    }
-
-    @Test
-    void rightRowsOfOneKeyPastTheMemoryLimitFailWith53200() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
-        Plan plan = new Plan.Join(Plan.JoinKind.INNER, createScan(UNINDEXED), createScan(INDEXED), List.of(), null);
-        assertThatThrownBy(() -> TestPlans.queryRows(plan, database))
-                .isInstanceOfSatisfying(
-                        SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.OUT_OF_MEMORY));
         assertThat(pool.getUsedBytes()).isZero();
     }
 

@@ -17,10 +17,14 @@ class SubqueryCutoffTest extends SingleNodeFixture {
                 "CREATE TABLE settings (id int PRIMARY KEY, cutoff timestamp)",
                 "INSERT INTO settings VALUES (1, '2025-01-01 00:00')",
                 "INSERT INTO holds SELECT n, timestamp '2025-01-01 06:00' - n * interval '1 second' FROM generate_series(0, 1500000) n");
-        assertThat(readLong(connection, "SELECT count(*) FROM holds WHERE created_at < (SELECT cutoff FROM settings WHERE id = 1)"))
+        assertThat(readLong(
+                        connection,
+                        "SELECT count(*) FROM holds WHERE created_at < (SELECT cutoff FROM settings WHERE id = 1)"))
                 .isEqualTo(1_478_400);
 
-        executeAll(connection, "DELETE FROM holds WHERE created_at < (SELECT max(created_at) FROM holds) - interval '6 hours'");
+        executeAll(
+                connection,
+                "DELETE FROM holds WHERE created_at < (SELECT max(created_at) FROM holds) - interval '6 hours'");
         assertThat(readLong(connection, "SELECT count(*) FROM holds")).isEqualTo(21_601);
     }
 }
