@@ -153,10 +153,9 @@ public final class Execution implements AutoCloseable {
                 limits.getOperatorBytes() - reservedBytes, limits.maxStatementBytes() / 2 - getRoot().reservedBytes);
     }
 
-    /** Returns how much more the statement may hold before it fails with 53200. */
+    /** Returns how much more the dataflow may hold before it fails with 53200. */
     long getAvailableBytes() {
-        return limits.maxStatementBytes()
-                - Math.max(getRoot().reservedBytes, limits.memory().getRoot().getUsedBytes());
+        return limits.maxStatementBytes() - getRoot().reservedBytes;
     }
 
     /** Returns whether an operator of {@code byteCount} bytes should spill because memory is scarce. Any thread may call it. */

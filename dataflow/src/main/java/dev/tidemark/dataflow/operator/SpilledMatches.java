@@ -61,6 +61,8 @@ final class SpilledMatches {
         for (Iterator<Update> rows = iterateRows(source); rows.hasNext(); ) {
             if (isLimited && memory.shouldSpill()) {
                 memory.close();
+                // Only a reservation returns the released bytes to the pool.
+                memory.reserveBytes(0);
                 return null;
             }
             Update update = rows.next();
