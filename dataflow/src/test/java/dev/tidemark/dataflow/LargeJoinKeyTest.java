@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,7 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LargeJoinKeyTest {
     private static final int ROW_COUNT = 10_000;
     private static final int CUTOFF_COUNT = 10;
-    private static final long STATEMENT_BYTES = 1 << 20;
+
+    private final MemoryPool pool = new MemoryPool(1L << 30);
 
     static List<Plan> listPlans() {
         List<Plan> plans = new ArrayList<>();
@@ -47,23 +49,7 @@ class LargeJoinKeyTest {
     @ParameterizedTest(name = "plan {index}")
     @MethodSource("listPlans")
     void rowsOfOneKeySpillAndCatchUp(Plan plan) {
-        FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
-        MemoryPool pool = new MemoryPool(1L << 30);
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                STATEMENT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 16));
-        for (long id = 0; id < ROW_COUNT; id++) {
-            database.upsertRow(INDEXED, Row.of(id, id, 0L, id));
-        }
-        for (long id = 0; id < CUTOFF_COUNT; id++) {
-            database.upsertRow(UNINDEXED, Row.of(id, 0L, 0L, id == 0 ? ROW_COUNT : id - 1));
-        }
+        FakeDatabase database = createDatabase(1 << 20, 1 << 16);
         SplittableRandom random = new SplittableRandom(1);
         try (Dataflow live =
                 DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
@@ -80,5 +66,35 @@ class LargeJoinKeyTest {
             assertThat(result).isNotEmpty().isEqualTo(new NaiveEvaluator(database, null).countRows(plan));
         }
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void frequentlyProbedKeyIsCachedIfTheStatementHasRoom() {
+        FakeDatabase database = createDatabase(5 << 20, 1 << 19);
+        try (Dataflow live = DataflowPlan.compile(listPlans().getFirst(), TestPlans.CATALOG)
+                .start(database, DataflowPlan.Mode.LIVE)) {
+            live.hydrate(database.getTimestamp()).drain(_ -> {});
+            assertThat(pool.getUsedBytes()).as("bytes of the cached rows").isGreaterThan(3 << 20);
+        }
+    }
+
+    private FakeDatabase createDatabase(long statementBytes, long sortRunBytes) {
+        FakeDatabase database = new FakeDatabase(TestPlans.CATALOG, 1);
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                statementBytes,
+                1000,
+                1000,
+                8,
+                1,
+                sortRunBytes));
+        for (long id = 0; id < ROW_COUNT; id++) {
+            database.upsertRow(INDEXED, Row.of(id, id, 0L, id));
+        }
+        for (long id = 0; id < CUTOFF_COUNT; id++) {
+            database.upsertRow(UNINDEXED, Row.of(id, 0L, 0L, id == 0 ? ROW_COUNT : id - 1));
+        }
+        return database;
     }
 }
