@@ -296,7 +296,7 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns the error that the change set holds at the current timestamp, not counting collisions with other rows. */
     @Nullable
     SqlError resolveChanges(Catalog catalog) {
-        SqlError error = evaluation instanceof Evaluation.Live ? findDataflowError() : getFixedError();
+        SqlError error = findEvaluationError();
         if (error != null || !(changeSet instanceof ChangeSet.InMemory inMemory)) {
             return error;
         }
@@ -309,6 +309,11 @@ public final class LiveStatement implements AutoCloseable {
             }
             return e.getError();
         }
+    }
+
+    @Nullable
+    SqlError findEvaluationError() {
+        return evaluation instanceof Evaluation.Live ? findDataflowError() : getFixedError();
     }
 
     /** Returns the changes as of the last successful {@link #resolveChanges}, or none if they are only in the stage. */

@@ -2,6 +2,7 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -45,6 +46,8 @@ public final class LiveTransaction implements AutoCloseable {
     private boolean hasDeferredProbes;
     private boolean complete;
     private boolean readsSpilledWrites;
+    /** Present once catch-ups skip the unchanged keys. {@link #overlay} is then empty until {@link #restartPass}. */
+    private @Nullable PartialCatchUp partialCatchUp;
 
     /**
      * Starts without statements.
@@ -67,6 +70,9 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     public void add(LiveStatement statement) {
+        if (partialCatchUp != null) {
+            restartPass();
+        }
         if (statement.readsTables()) {
             probeKeysBefore(statements.size());
         }
@@ -137,7 +143,7 @@ public final class LiveTransaction implements AutoCloseable {
     /**
      * Evaluates the remaining statements, up to the first that fails.
      *
-     * @throws dev.tidemark.core.SqlException 40001 if the result of a streamed query does not hold at the current timestamp
+     * @throws SqlException 40001 if the result of a streamed query does not hold at the current timestamp
      */
     public void evaluateStatements() {
         evaluateUpTo(statements.size());
@@ -145,7 +151,7 @@ public final class LiveTransaction implements AutoCloseable {
             return;
         }
         if ((error != null && streamedQueries.hasQueryAfter(succeededCount))
-                || !streamedQueries.finishCatchUp(statements, timestamp, catalog, host)) {
+                || !streamedQueries.finishCatchUp(statements, partialCatchUp, timestamp, catalog, host)) {
             throw ReceivedResult.CONFLICT.toException();
         }
     }
@@ -259,6 +265,13 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
     public long advanceTimestamp(long newTimestamp) {
+        if (partialCatchUp == null
+                && complete
+                && router.isStaged()
+                && succeededCount == statements.size()
+                && !streamedQueries.isCatchingUp()) {
+            startPartialCatchUp();
+        }
         streamedQueries.beginCatchUp(statements, timestamp);
         long updateCount = source.advanceTimestamp(newTimestamp, isSmall());
         long previousTimestamp = timestamp;
@@ -270,7 +283,12 @@ public final class LiveTransaction implements AutoCloseable {
                             .flatMap(statement -> statement.getInitialReads().stream())
                             .filter(spec -> spec.reduction() == null)
                             .toList();
-            source.runWithChanges(sharedReads, previousTimestamp, this::advanceDataflows);
+            source.runWithChanges(
+                    sharedReads,
+                    previousTimestamp,
+                    partialCatchUp instanceof PartialCatchUp partial
+                            ? () -> advancePartially(partial, previousTimestamp)
+                            : this::advanceDataflows);
         } else if (updateCount > 0) {
             workingSet.removeHints();
             resetReaders();
@@ -481,23 +499,32 @@ public final class LiveTransaction implements AutoCloseable {
 
     private void finishStatement(LiveStatement statement) {
         error = statement.resolveChanges(catalog);
+        checkStatement(statement, statement.getChanges(), overlay);
+        if (error == null) {
+            applyStatement(statement);
+        }
+    }
+
+    /** Checks the keys of {@code newChanges} against {@code earlier} and the tables unless {@link #error} is set, and then the received result. */
+    private void checkStatement(LiveStatement statement, List<TableChanges> newChanges, Overlay earlier) {
         TableDefinition table = statement.getTargetTable();
         // The overlay lacks changes of an unreadable table, so only the workers can check its keys, in the stage.
-        if (error == null && (table == null || overlay.isReadable(table.id()))) {
-            // Workers check only the sum of a stage. A later statement must not see a duplicate, delete it or undo it.
-            boolean defersProbe =
-                    succeededCount >= lastReaderIndex && !statement.isDiscarded() && mayDeferProbe(statement);
+        if (error == null && (table == null || earlier.isReadable(table.id()))) {
+            boolean defersProbe = defersProbe(succeededCount);
             hasDeferredProbes |= defersProbe && statement.insertsKeys();
-            for (TableChanges changes : statement.getChanges()) {
-                error = error == null ? keys.findCollision(changes, overlay, defersProbe) : error;
+            for (TableChanges changes : newChanges) {
+                error = error == null ? keys.findCollision(changes, earlier, defersProbe) : error;
             }
         }
         if (statement.getReceived() != null) {
             error = statement.givesReceivedResult(error) ? null : ReceivedResult.CONFLICT;
         }
-        if (error == null) {
-            applyStatement(statement);
-        }
+    }
+
+    /** Workers check only the sum of a stage. A later statement must not see a duplicate, delete it or undo it. */
+    private boolean defersProbe(int index) {
+        LiveStatement statement = statements.get(index);
+        return index >= lastReaderIndex && !statement.isDiscarded() && mayDeferProbe(statement);
     }
 
     private void applyStatement(LiveStatement statement) {
@@ -519,6 +546,7 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void restartPass() {
+        partialCatchUp = null;
         overlay.releaseMemory();
         overlay = new Overlay(host.getDataflowLimits().memory());
         hasDeferredProbes = false;
@@ -548,12 +576,63 @@ public final class LiveTransaction implements AutoCloseable {
         previousOverlay.releaseMemory();
     }
 
-    private DataSource createSource(LiveStatement statement, Overlay previous) {
-        DataSource base = readsSpilledWrites && statement.readsTables()
+    private void startPartialCatchUp() {
+        restartPass();
+        partialCatchUp = new PartialCatchUp(statements, timestamp, host, this::getCatalog, this::defersProbe);
+        source.stopCarryingLargeReads(host.getLimits().maxRowCount());
+        Map<Integer, Set<Bytes>> keysByTable = new HashMap<>(0);
+        statements.stream()
+                .filter(LiveStatement::hasReceivedError)
+                .forEach(failed -> failed.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable)));
+        source.prefetchReads(List.of(), keysByTable);
+    }
+
+    /** As {@link #advanceDataflows}, but it resolves and checks only the keys that have changed. */
+    private void advancePartially(PartialCatchUp partial, long previousTimestamp) {
+        succeededCount = 0;
+        try (PartialPass pass = partial.startPass(previousTimestamp, timestamp)) {
+            partial.markCommittedKeys(pass, previousTimestamp, timestamp);
+            for (LiveStatement statement : statements) {
+                host.getCancellation().throwIfCancelled();
+                int knownCount = statement.getUpdates().size();
+                statement.setSource(pass.createSource(createBaseSource(statement)));
+                statement.advanceTimestamp(timestamp, router);
+                partial.addCorrections(pass, succeededCount, knownCount);
+                checkStatement(statement, resolveChangedKeys(statement, pass), pass.getOverlay());
+                if (error != null) {
+                    return;
+                }
+                pass.applyUpTo(++succeededCount);
+            }
+        }
+    }
+
+    /** Returns the changes of {@code statement} that must be checked again, and sets {@link #error}. */
+    private List<TableChanges> resolveChangedKeys(LiveStatement statement, PartialPass pass) {
+        if (statement.hasReceivedError()) {
+            // Any of its keys may be the one that must still collide.
+            error = statement.resolveChanges(catalog);
+            statement.getUpdates().forEach(update -> pass.loadKey(update.tableId(), update.key()));
+            return statement.getChanges();
+        }
+        error = statement.findEvaluationError();
+        try {
+            return error == null && !statement.isOnlyStaged() ? pass.resolveChangedKeys() : List.of();
+        } catch (SqlException e) {
+            error = e.getError();
+            return List.of();
+        }
+    }
+
+    private DataSource createBaseSource(LiveStatement statement) {
+        return readsSpilledWrites && statement.readsTables()
                 ? Objects.requireNonNull(router.getSpilledWrites())
                         .createSource(source, statements.subList(0, succeededCount))
                 : source;
-        return createSource(base, previous);
+    }
+
+    private DataSource createSource(LiveStatement statement, Overlay previous) {
+        return createSource(createBaseSource(statement), previous);
     }
 
     private DataSource createSource(DataSource base, Overlay previous) {

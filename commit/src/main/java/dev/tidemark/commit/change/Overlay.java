@@ -128,7 +128,7 @@ public final class Overlay {
         return copy;
     }
 
-    private void applyChanges(List<TableChanges> tables) {
+    void applyChanges(List<TableChanges> tables) {
         for (TableChanges table : tables) {
             if (table.additive()) {
                 additiveChanges.add(table);

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordingSource implements DataSource {
     private static final int MAX_PREFETCHED_CHANGE_COUNT = 65_536;
     private static final int MAX_PREFETCHED_CHANGE_BYTES = 8 << 20;
+
+    /** Every page of a read repeats its keys, so the cost of one read is quadratic in them. */
+    private static final int MAX_PROBE_KEY_COUNT = 16_384;
 
     /** Queries usually share a few small plans. A larger one has large literals, and is likely to be its query's own. */
     static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
@@ -72,6 +76,11 @@ final class RecordingSource implements DataSource {
     void removeReads(IntPredicate isRemoved) {
         workingSet.removeTables(isRemoved);
         uncarriedReads.removeTables(isRemoved);
+    }
+
+    /** Stops carrying the reads of more than {@code maxKeyCount} keys, which every catch-up would send to the workers. */
+    void stopCarryingLargeReads(int maxKeyCount) {
+        workingSet.removeLargeReads(maxKeyCount, this::recordUncarried);
     }
 
     boolean hasRoomForQuery() {
@@ -259,10 +268,17 @@ final class RecordingSource implements DataSource {
     /** Adds the known rows with one of {@code keys} to {@code rows}, and the read of the others to {@code probes}. */
     private void openProbe(
             TableDefinition table, Set<Bytes> keys, List<Update> rows, Map<ReadSpec, UpdateCursor> probes) {
-        ReadSpec missing =
-                workingSet.lookUp(ReadSpec.of(table.id(), new KeyCondition.Equal(table.primaryKey(), keys)), rows);
-        if (missing != null) {
-            probes.put(missing, remote.read(missing, currentTimestamp));
+        for (List<Bytes> batch : Iterables.partition(keys, Math.clamp(keys.size(), 1, MAX_PROBE_KEY_COUNT))) {
+            KeyCondition condition = new KeyCondition.Equal(
+                    table.primaryKey(), batch.size() == keys.size() ? keys : new HashSet<>(batch));
+            ReadSpec missing = workingSet.lookUp(ReadSpec.of(table.id(), condition), rows);
+            if (missing != null) {
+                probes.put(missing, remote.read(missing, currentTimestamp));
+            }
+            if (batch.size() == MAX_PROBE_KEY_COUNT) {
+                finishProbes(probes, rows);
+                probes.clear();
+            }
         }
     }
 

@@ -126,7 +126,12 @@ final class StreamedQueries {
     }
 
     /** Returns whether every result holds at {@code timestamp}, at which the statements that the queries see are evaluated. */
-    boolean finishCatchUp(List<LiveStatement> statements, long timestamp, Catalog catalog, TransactionHost host) {
+    boolean finishCatchUp(
+            List<LiveStatement> statements,
+            @Nullable PartialCatchUp partial,
+            long timestamp,
+            Catalog catalog,
+            TransactionHost host) {
         List<List<TableChanges>> previousChanges = validatedChanges;
         validatedChanges = null;
         if (previousChanges == null) {
@@ -135,9 +140,21 @@ final class StreamedQueries {
         // With many queries, one read of the merged changes usually replaces one for each.
         if (queries.size() > 1
                 && queries.stream().noneMatch(StreamedQuery::hasDataflow)
-                && previousChanges.equals(listChanges(statements))
+                && (partial == null
+                        ? previousChanges.equals(listChanges(statements))
+                        : !partial.hasCorrectionsAfter(validatedTimestamp))
                 && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp, false)) {
             return true;
+        }
+        if (partial != null) {
+            try (PartialPass pass = partial.startPass(validatedTimestamp, timestamp)) {
+                return queries.stream().allMatch(query -> {
+                    pass.applyUpTo(query.getStatementIndex());
+                    DataSource source =
+                            pass.createSource(new ValidatedSource(host.getSource(), catalog, query.getReads()));
+                    return query.isAbandoned() || query.advanceTimestamp(source, validatedTimestamp, timestamp, host);
+                });
+            }
         }
         Overlay previous = new Overlay(memory);
         Overlay current = new Overlay(memory);

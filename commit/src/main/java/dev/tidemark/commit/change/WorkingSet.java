@@ -178,6 +178,16 @@ public final class WorkingSet {
         groups.keySet().removeIf(WorkingSet::isHint);
     }
 
+    /** Removes the reads of more than {@code maxKeyCount} keys, and passes them to {@code removedReads}. */
+    void removeLargeReads(int maxKeyCount, Consumer<ReadSpec> removedReads) {
+        for (Group group : List.copyOf(groups.values())) {
+            if (group.rowsByKey.size() > maxKeyCount) {
+                groups.remove(group.shape);
+                removedReads.accept(group.createSpec());
+            }
+        }
+    }
+
     void removeTables(IntPredicate isRemoved) {
         groups.keySet().removeIf(spec -> isRemoved.test(spec.tableId()));
     }

@@ -46,6 +46,15 @@ class LiveTransactionPropertyTest {
     }
 
     @Test
+    void partialCatchUpEqualsEvaluationFromScratch() {
+        checkSeeds(scenario -> {
+            scenario.checkCatchUp();
+            scenario.live.startStaging();
+            scenario.live.markComplete();
+        });
+    }
+
+    @Test
     void writesOutsideTheReadSetDoNotChangeTheResult() {
         checkSeeds(Scenario::checkReadSet);
     }

@@ -79,6 +79,26 @@ class LivelockTest extends ThreeNodeFixture {
         }
     }
 
+    /** The sweep keeps its 450,000 updates in memory, because a statement follows it. */
+    @Test
+    void sweepBeforeAnotherStatementOfItsBatchCommits() throws Exception {
+        Sessions writers = startWriters("UPDATE holds SET expired = NOT expired WHERE id = ");
+        try (Connection connection = cluster.connect()) {
+            executeAll(
+                    connection,
+                    "SET tidemark.pipeline_mode = 'atomic'",
+                    "UPDATE holds SET expired = NOT expired WHERE id <= 225000;"
+                            + " INSERT INTO shipments SELECT -count(*), false FROM holds WHERE expired AND id <= 225000");
+            long timestamp = readLong(connection, "SHOW tidemark.commit_timestamp");
+            assertThat(readLong(connection, "SELECT -min(id) FROM shipments"))
+                    .isEqualTo(readLong(
+                            connection,
+                            "SELECT count(*) FROM holds WHERE NOT expired AND id <= 225000 AS OF " + (timestamp - 1)));
+        } finally {
+            writers.stop();
+        }
+    }
+
     private Sessions startWriters(String updatePrefix) throws SQLException {
         return new Sessions(cluster, WRITER_COUNT, (connection, sessionIndex, iterationIndex) -> {
             long id = (iterationIndex * WRITER_COUNT + sessionIndex) * 7919 % ROW_COUNT;
