@@ -13,6 +13,10 @@ Found by the independent tester who followed up leads, a model.
 
 ## An open savepoint
 
-- **Symptom.** With an open savepoint, a statement in COMMIT's pipeline runs at the snapshot, and conflicts with later changes.
-- **Cause.** `TransactionMachine` answers the queued statements before the commit if any savepoint exists.
-- **Status.** Open. `KnownTransactionIssuesTest.savepointAddsNoConflictToThePipelineOfCommit` is expected to fail.
+- **Symptom.** With an open savepoint, a statement in COMMIT's pipeline ran at the snapshot, and conflicted with later changes. So did one before SAVEPOINT, RELEASE or COMMIT AND CHAIN.
+- **Cause.** A commit round consumes its transaction, which must outlive a failed statement if the client can return to a savepoint. So `TransactionMachine` answered the queue first.
+- **Fix.** The queue is evaluated at the snapshot without being answered (`tryEvaluateLastStatements`). If it succeeds, the commit catches that evaluation up, and otherwise it is answered as before.
+  SAVEPOINT and RELEASE wait in the queue.
+- **Rejected.** Keeping the transaction after an error that holds only at the commit timestamp. Its snapshot would contradict that error, so that remains 40001.
+- **Cost.** A queue that fails is evaluated twice.
+- **Test.** `CommitPipelineTest`.

@@ -122,7 +122,7 @@ public final class LiveTransaction implements AutoCloseable {
             }
             if (complete) {
                 hydrateIfNecessary(statement);
-            } else if (isSmallBlindWrite(statement) && router.retainsUpdates()) {
+            } else if (isPointAccess(statement) && router.retainsUpdates()) {
                 router.runPrefetch(() -> hydrateIfNecessary(statement));
             } else {
                 // The statement may be skipped, and its updates could not be retracted if they were only in the stage.
@@ -135,7 +135,7 @@ public final class LiveTransaction implements AutoCloseable {
         source.prefetchReads(reads, keysByTable);
     }
 
-    private static boolean isSmallBlindWrite(LiveStatement statement) {
+    private static boolean isPointAccess(LiveStatement statement) {
         ExecutablePlan plan = statement.getPlan();
         return plan == null || plan.isPointAccess();
     }
@@ -164,6 +164,16 @@ public final class LiveTransaction implements AutoCloseable {
             statement.setSource(createSource(statement, overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
+        }
+    }
+
+    /** Evaluates the next statement. One that accesses few rows stays removable, however much the transaction has written. */
+    public void evaluateRemovably() {
+        int statementCount = succeededCount + 1;
+        if (isPointAccess(statements.get(succeededCount))) {
+            router.runPrefetch(() -> evaluateUpTo(statementCount));
+        } else {
+            evaluateUpTo(statementCount);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.QueryEnvironment;
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.StreamedQuery;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -41,6 +42,11 @@ final class ClusterTransaction implements Transaction {
 
     private boolean atomic;
     private boolean expectsDdl;
+    /** Whether the workspace also holds the steps of the commit, which have succeeded at the snapshot. */
+    private boolean hasEvaluatedLastStatements;
+    /** Whether the commit may find a duplicate key that already was one at the snapshot. */
+    private boolean hasUncheckedKeys;
+
     private @Nullable LockSet locks;
     /** Why the earlier queries cannot be validated. The transaction can go on reading, but cannot commit a write. */
     private @Nullable SqlError validationError;
@@ -180,6 +186,45 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
+    public boolean tryEvaluateLastStatements(
+            List<Statement> statements, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        if (statements.stream().anyMatch(statement -> statement.input() != null)) {
+            return false;
+        }
+        prefetchKeys(statements, cancellation);
+        Workspace current = Objects.requireNonNull(workspace);
+        SqlError error;
+        try {
+            error = evaluateUnanswered(current, statements);
+        } catch (SqlException e) {
+            error = e.getError();
+        }
+        if (error == null) {
+            hasEvaluatedLastStatements = true;
+            return true;
+        }
+        discardChanges(current, () -> removePrefetched(current));
+        if (fatalError != null) {
+            throw error.toException();
+        }
+        return false;
+    }
+
+    /** Returns the error of the first of {@code statements} that fails. */
+    private @Nullable SqlError evaluateUnanswered(Workspace current, List<Statement> statements) {
+        LiveTransaction live = current.getLive();
+        for (int count = 0; count < statements.size() && live.getError() == null; count++) {
+            int index = bufferedSteps.size() + count;
+            if (!current.hasStatement(index, statements.get(count))) {
+                current.add(statements.get(count));
+            }
+            live.evaluateRemovably();
+            hasUncheckedKeys |= live.getError() == null && !checkStagedKeys(current, index);
+        }
+        return live.getError();
+    }
+
+    @Override
     public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
         beginCall(cancellation);
@@ -211,6 +256,7 @@ final class ClusterTransaction implements Transaction {
             }
             return isChecked;
         });
+        hasUncheckedKeys |= !areKeysChecked;
         LiveStatement write = live.getStatements().get(index);
         if (write.readsTables() || (atomic && areKeysChecked)) {
             write.markReceived();
@@ -395,11 +441,11 @@ final class ClusterTransaction implements Transaction {
             return new CommitReport(
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
         }
-        Workspace started = workspace == null ? null : openWorkspace();
+        Workspace started = workspace == null || hasEvaluatedLastStatements ? workspace : openWorkspace();
         if (validationError != null) {
             throw validationError.toException();
         }
-        if (started != null) {
+        if (started != null && !hasEvaluatedLastStatements) {
             removeUnanswered(started);
         }
         if (started != null && locks != null && !locks.isEmpty()) {
@@ -411,7 +457,13 @@ final class ClusterTransaction implements Transaction {
         allSteps.addAll(steps);
         allSteps.add(new Step(allSteps.removeLast().statement(), lastId, true));
         try {
-            return removeDiscardedResults(new CommitSequence(services, state, allSteps).run(started));
+            CommitReport report = removeDiscardedResults(new CommitSequence(services, state, allSteps).run(started));
+            if (hasEvaluatedLastStatements && !hasUncheckedKeys && report.errorTimestamp() != 0) {
+                // Only a concurrent write can have caused the error, and no savepoint is left to handle it.
+                report.results().forEach(result -> result.rows().close());
+                throw ReceivedResult.CONFLICT.toException();
+            }
+            return report;
         } finally {
             state.setPhase(Progress.Phase.IDLE);
         }

@@ -51,6 +51,13 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public boolean tryEvaluateLastStatements(
+            List<Statement> statements, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        updateReplay(requestId, cancellation);
+        return replay == null && delegate.tryEvaluateLastStatements(statements, requestId, cancellation);
+    }
+
+    @Override
     public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
         if (replay == null) {
             delegate.prefetchKeys(statements, cancellation);
@@ -60,14 +67,7 @@ final class ResubmittableTransaction implements Transaction {
     @Override
     public StatementResult bufferWrite(
             Statement statement, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
-        dropReplayOfUndoneId(requestId);
-        if (replay == null
-                && requestId != null
-                && !requestId.equals(checkedId)
-                && sent.getWrites().isEmpty()) {
-            // At the snapshot, the writes either are replayed or meet no row of another submission.
-            replay = findReplay(requestId, delegate.takeSnapshot(cancellation), cancellation);
-        }
+        updateReplay(requestId, cancellation);
         if (replay != null) {
             StatementResult result = replayStatement(replay, statement, false, cancellation);
             replayedCount++;
@@ -82,6 +82,17 @@ final class ResubmittableTransaction implements Transaction {
                 sent.addFailedWrite(statement, e.getError());
             }
             throw e;
+        }
+    }
+
+    private void updateReplay(TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        dropReplayOfUndoneId(requestId);
+        if (replay == null
+                && requestId != null
+                && !requestId.equals(checkedId)
+                && sent.getWrites().isEmpty()) {
+            // At the snapshot, the writes either are replayed or meet no row of another submission.
+            replay = findReplay(requestId, delegate.takeSnapshot(cancellation), cancellation);
         }
     }
 

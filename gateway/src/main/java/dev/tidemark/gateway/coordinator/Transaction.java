@@ -53,6 +53,17 @@ public interface Transaction extends AutoCloseable {
         return null;
     }
 
+    /**
+     * Evaluates {@code statements} at the snapshot without answering them. After true, the next call must be the {@link #commit} with
+     * these statements, which gives 40001 if one of them fails at its timestamp.
+     *
+     * @return false, with the transaction as before, if the caller must answer them before the commit, as when one fails
+     */
+    default boolean tryEvaluateLastStatements(
+            List<Statement> statements, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
+        return false;
+    }
+
     /** Reads in one round what {@code statements} will certainly read, before the caller runs each of them in order. */
     void prefetchKeys(List<Statement> statements, Cancellation cancellation);
 

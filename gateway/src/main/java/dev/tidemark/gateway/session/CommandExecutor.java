@@ -81,7 +81,7 @@ final class CommandExecutor {
 
     private String endTransaction(boolean commit, boolean chain) {
         if (chain) {
-            machine.requireTransactionBlock("AND CHAIN");
+            machine.checkTransactionBlock("AND CHAIN");
         }
         boolean readOnly = settings.getValues().readOnly();
         boolean committed = commit && machine.commit(chain);

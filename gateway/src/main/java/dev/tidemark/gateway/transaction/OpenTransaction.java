@@ -166,6 +166,17 @@ final class OpenTransaction {
         });
     }
 
+    /** See {@link Transaction#tryEvaluateLastStatements}. */
+    boolean tryEvaluateLastStatements(List<Statement> statements) {
+        throwIfFailed();
+        statements.forEach(this::recordAccess);
+        return runAdmitted(
+                Phase.BUFFERING,
+                selectWritePool(null),
+                () -> transaction.tryEvaluateLastStatements(
+                        statements, resources.settings().peekRequestId(), getCancellation()));
+    }
+
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement statement, long statementBytes) {
         throwIfFailed();
@@ -268,15 +279,16 @@ final class OpenTransaction {
     }
 
     private void recordAccess(Statement statement) {
+        hasOnlyPointAccess = hasOnlyPointAccess
+                && isPointAccess(statement, resources.coordinator().getCatalog());
+    }
+
+    static boolean isPointAccess(Statement statement, Catalog catalog) {
         try {
-            hasOnlyPointAccess = hasOnlyPointAccess
-                    && statement
-                            .planner()
-                            .apply(resources.coordinator().getCatalog())
-                            .isPointAccess();
+            return statement.planner().apply(catalog).isPointAccess();
         } catch (SqlException _) {
             // The coordinator plans the statement again, and reports the error in its place in the transaction.
-            hasOnlyPointAccess = false;
+            return false;
         }
     }
 

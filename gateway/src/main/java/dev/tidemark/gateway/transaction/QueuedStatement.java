@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param locking takes effect only if the statement is answered before the commit
  * @param precedingOutput the responses to the messages between the previous queued statement and this one
  * @param undoActions what reverts the messages between this statement and the next, which are skipped if it fails
+ * @param successActions the effects of those messages that wait until this statement is answered
  */
 record QueuedStatement(
         int number,
@@ -23,7 +24,8 @@ record QueuedStatement(
         ResultReceiver receiver,
         byte[] precedingOutput,
         long retainedBytes,
-        List<Runnable> undoActions) {
+        List<Runnable> undoActions,
+        List<Runnable> successActions) {
     /** Returns the bytes that the statement retains once it is evaluated. The data of a COPY is consumed by then. */
     long getBufferedBytes() {
         return parts.getFirst().input() == null ? retainedBytes : StatementQueue.STATEMENT_OVERHEAD_BYTES;

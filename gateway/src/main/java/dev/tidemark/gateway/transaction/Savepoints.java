@@ -12,22 +12,22 @@ final class Savepoints {
 
     private final List<Savepoint> savepoints = new ArrayList<>();
 
-    private long createdCount;
-
     /** {@code number} counts the savepoints of the session from 1. */
     record Savepoint(String name, long number, int bufferedCount, SessionSettings.Snapshot settings) {}
 
-    long getCreatedCount() {
-        return createdCount;
+    Savepoints createCopy() {
+        Savepoints copy = new Savepoints();
+        copy.savepoints.addAll(savepoints);
+        return copy;
     }
 
-    void add(String name, int bufferedCount, SessionSettings.Snapshot settings) {
+    void add(Savepoint savepoint) {
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
-        savepoints.add(new Savepoint(name, ++createdCount, bufferedCount, settings));
+        savepoints.add(savepoint);
     }
 
     /** Removes the savepoints that follow {@code name}, and returns that one. */

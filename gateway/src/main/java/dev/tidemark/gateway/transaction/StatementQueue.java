@@ -21,6 +21,7 @@ final class StatementQueue {
     private final List<QueuedStatement> statements = new ArrayList<>();
     private long retainedBytes;
     private int writeCount;
+    private int successActionCount;
 
     /** The length of the prefix that ends with the last read-dependent write. */
     private int readDependentPrefixLength;
@@ -41,7 +42,15 @@ final class StatementQueue {
         long bytes = STATEMENT_OVERHEAD_BYTES + inputBytes + output.getDeferredBytes();
         memory.reserveBytes(bytes);
         statements.add(new QueuedStatement(
-                number, kind, parts, locking, receiver, output.takeDeferred(), bytes, new ArrayList<>()));
+                number,
+                kind,
+                parts,
+                locking,
+                receiver,
+                output.takeDeferred(),
+                bytes,
+                new ArrayList<>(),
+                new ArrayList<>(0)));
         output.startDeferring();
         retainedBytes += bytes;
         writeCount += kind == StatementKind.QUERY ? 0 : 1;
@@ -59,6 +68,18 @@ final class StatementQueue {
         } else if (deferredError.isPresent()) {
             deferredError.addUndoAction(action);
         }
+    }
+
+    /** Registers the effect of the current message, which takes place once the last statement has been answered. */
+    void addSuccessAction(Runnable action) {
+        memory.reserveBytes(STATEMENT_OVERHEAD_BYTES);
+        retainedBytes += STATEMENT_OVERHEAD_BYTES;
+        statements.getLast().successActions().add(action);
+        successActionCount++;
+    }
+
+    boolean hasSuccessActions() {
+        return successActionCount > 0;
     }
 
     /** Returns the first {@code count} statements, as a view. */
@@ -95,6 +116,7 @@ final class StatementQueue {
             for (; index < count; index++) {
                 output.writeBytes(statements.get(index).precedingOutput());
                 answerer.accept(index);
+                statements.get(index).successActions().forEach(Runnable::run);
                 output.flushIfFull();
                 if (deferredError.isPresent()) {
                     statements.get(index).undoActions().forEach(deferredError::addUndoAction);
@@ -119,7 +141,11 @@ final class StatementQueue {
         List<QueuedStatement> removed = getPrefix(count);
         long bytes = 0;
         for (QueuedStatement statement : removed) {
-            bytes += statement.retainedBytes() + (long) statement.undoActions().size() * STATEMENT_OVERHEAD_BYTES;
+            bytes += statement.retainedBytes()
+                    + ((long) statement.undoActions().size()
+                                    + statement.successActions().size())
+                            * STATEMENT_OVERHEAD_BYTES;
+            successActionCount -= statement.successActions().size();
             writeCount -= statement.kind() == StatementKind.QUERY ? 0 : 1;
         }
         removed.clear();

@@ -142,6 +142,24 @@ final class StatementRunner {
         });
     }
 
+    /** Returns whether the queue succeeds at the snapshot, in which case its commit must follow. It answers nothing. */
+    boolean tryEvaluateQueue() {
+        List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
+        getTransaction().setUnorderedWrites(unorderedWrites.listWrites());
+        try {
+            return getTransaction()
+                    .tryEvaluateLastStatements(statements.stream()
+                            .flatMap(queued -> queued.parts().stream())
+                            .toList());
+        } catch (SqlException e) {
+            recordTransientFailure(statements.getFirst(), e.getError());
+            queue.answerPrefix(1, _ -> {
+                throw e;
+            });
+            throw e;
+        }
+    }
+
     private StatementResult evaluateQueued(List<QueuedStatement> statements, int index) {
         QueuedStatement queued = statements.get(index);
         if (index == 0 && statements.size() > 1 && queue.hasWrites()) {

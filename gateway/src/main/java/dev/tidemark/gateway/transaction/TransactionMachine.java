@@ -45,6 +45,9 @@ public final class TransactionMachine {
     /** Outside atomic mode, a larger queue is evaluated without waiting for the end of its pipeline. */
     private static final long MAX_QUEUED_BYTES = 16 << 20;
 
+    /** SAVEPOINT examines the queue, so it answers a longer one instead. */
+    private static final int MAX_QUEUED_BEFORE_SAVEPOINT = 100;
+
     private static final String ATOMIC_MODE_HINT =
             "Use atomic mode, in which BEGIN ... COMMIT accepts every write: SET tidemark.pipeline_mode = 'atomic',"
                     + " or ALTER USER ... SET tidemark.pipeline_mode = 'atomic' for all new sessions of a user.";
@@ -57,6 +60,10 @@ public final class TransactionMachine {
     private final UnorderedWrites unorderedWrites;
     private final PipelineHistory history = new PipelineHistory();
     private final Savepoints savepoints = new Savepoints();
+    /** The names that {@link #savepoints} will have after the success actions of the queue, while it has any. */
+    private Savepoints queuedSavepoints = new Savepoints();
+
+    private long savepointCount;
     private State state = State.SPLIT;
     /** Whether the open transaction has entered atomic mode. It stays in it, whatever it sets later. */
     private boolean atomic;
@@ -328,8 +335,11 @@ public final class TransactionMachine {
             rollBack(chain);
             return false;
         }
-        if (!savepoints.isEmpty()) {
-            // If a queued write fails, the client may return to a savepoint, so the transaction must still exist.
+        // If a queued statement fails, the client may return to a savepoint or continue the chain, so the transaction
+        // must still exist.
+        boolean mayContinue = chain || mayHaveSavepoint();
+        boolean isEvaluated = mayContinue && hasQueuedRead() && runner.tryEvaluateQueue();
+        if (mayContinue && !isEvaluated) {
             answerQueue();
         }
         commitReadDependentWrites();
@@ -339,7 +349,7 @@ public final class TransactionMachine {
         } catch (SqlException e) {
             // A failed COMMIT ends the block. A failed statement before it leaves the block open, and COMMIT is
             // skipped.
-            if (runner.hasCommitEnded()) {
+            if (isEvaluated || runner.hasCommitEnded()) {
                 state = State.SPLIT;
             }
             savepoints.clear();
@@ -368,23 +378,62 @@ public final class TransactionMachine {
     }
 
     public void createSavepoint(String name) {
-        requireTransactionBlock("SAVEPOINT");
-        savepoints.add(name, runner.getBufferedCount(), settings.takeSnapshot());
+        checkTransactionBlock("SAVEPOINT");
+        // A failure after the savepoint repeats the queued statements, and a large one could not be removed for that.
+        if (queue.getSize() > MAX_QUEUED_BEFORE_SAVEPOINT
+                || !queue.getPrefix(queue.getSize()).stream()
+                        .flatMap(queued -> queued.parts().stream())
+                        .allMatch(part -> OpenTransaction.isPointAccess(
+                                part, resources.coordinator().getCatalog()))) {
+            answerQueue();
+        }
+        long number = ++savepointCount;
+        SessionSettings.Snapshot snapshot = settings.takeSnapshot();
+        changeSavepoints(
+                target -> target.add(new Savepoints.Savepoint(name, number, runner.getBufferedCount(), snapshot)));
     }
 
     /** Returns the number of the session's latest savepoint, or 0. The numbers only increase. */
     public long getLastSavepointNumber() {
-        return savepoints.getCreatedCount();
+        return savepointCount;
     }
 
     public void releaseSavepoint(String name) {
-        requireTransactionBlock("RELEASE SAVEPOINT");
-        if (deferredError.isPresent() && runner.isTransactionUnanswered()) {
-            // If the block is still open at the error, the client takes this statement for skipped.
-            savepoints.truncateAfter(name);
-        } else {
-            savepoints.release(name);
+        checkTransactionBlock("RELEASE SAVEPOINT");
+        changeSavepoints(target -> {
+            if (deferredError.isPresent() && runner.isTransactionUnanswered()) {
+                // If the block is still open at the error, the client takes this statement for skipped.
+                target.truncateAfter(name);
+            } else {
+                target.release(name);
+            }
+        });
+    }
+
+    /** Applies {@code change} after the queued statements, which stay queued if COMMIT should evaluate them. It fails at once or never. */
+    private void changeSavepoints(Consumer<Savepoints> change) {
+        if (!hasQueuedRead()) {
+            answerQueue();
+            change.accept(savepoints);
+            return;
         }
+        if (!queue.hasSuccessActions()) {
+            queuedSavepoints = savepoints.createCopy();
+        }
+        change.accept(queuedSavepoints);
+        queue.addSuccessAction(() -> change.accept(savepoints));
+    }
+
+    private boolean mayHaveSavepoint() {
+        return !savepoints.isEmpty() || queue.hasSuccessActions();
+    }
+
+    /** Returns whether answering the queue of a block from the snapshot could add a conflict. */
+    private boolean hasQueuedRead() {
+        return atomic
+                && queue.hasWrites()
+                && queue.getPrefix(queue.getSize()).stream()
+                        .anyMatch(queued -> queued.kind() != StatementKind.BLIND_WRITE);
     }
 
     /** Returns the number of the savepoint. */
@@ -399,7 +448,7 @@ public final class TransactionMachine {
 
     /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
     public void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
-        if (state == State.EXPLICIT && !savepoints.isEmpty()) {
+        if (state == State.EXPLICIT && mayHaveSavepoint()) {
             runner.recordPlanningError(error, planner);
         }
     }
@@ -409,12 +458,18 @@ public final class TransactionMachine {
         unorderedWrites.addFailedWrite(textDigest, error);
     }
 
+    /** As {@link #checkTransactionBlock}, and then answers the queue. */
     public void requireTransactionBlock(String command) {
+        checkTransactionBlock(command);
+        answerQueue();
+    }
+
+    /** Throws 25P01 outside a block. */
+    public void checkTransactionBlock(String command) {
         if (!isInTransactionBlock()) {
             throw new SqlException(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
         }
-        answerQueue();
     }
 
     /**
