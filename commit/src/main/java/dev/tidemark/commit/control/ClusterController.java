@@ -16,10 +16,8 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,8 +50,8 @@ public final class ClusterController {
     private final AssignmentVersions assignments = new AssignmentVersions();
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
-    /** When each gateway process was last heard of, or first seen as the owner of a stage. */
-    private final Map<Long, Long> gatewayMillisByInstance = new HashMap<>();
+    /** When each stage was last reported by its owner, or first seen in the log. */
+    private final Map<Long, Long> renewalMillisByStageId = new HashMap<>();
 
     /** When each hold of a reader that is no gateway was last renewed. */
     private final TreeMap<Long, Long> holdMillisByTimestamp = new TreeMap<>();
@@ -107,7 +105,7 @@ public final class ClusterController {
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat.withPartitions(statuses), readMillis()));
         pausedGateways.recordHeartbeat(heartbeat.node().id());
         if (heartbeat.gateway() != null) {
-            gatewayMillisByInstance.put(heartbeat.gateway().instanceId(), readMillis());
+            renewStages(heartbeat.gateway());
         }
         return new Heartbeat.Response(
                 log.getLogId(),
@@ -148,8 +146,12 @@ public final class ClusterController {
     Empty renewLease(GatewayStatus status) {
         getStateAsLeader();
         holdMillisByTimestamp.put(status.oldestReadTimestamp(), readMillis());
-        gatewayMillisByInstance.put(status.instanceId(), readMillis());
+        renewStages(status);
         return Empty.INSTANCE;
+    }
+
+    private void renewStages(GatewayStatus status) {
+        status.stageIds().forEach(stageId -> renewalMillisByStageId.put(stageId, readMillis()));
     }
 
     void tick() {
@@ -202,7 +204,7 @@ public final class ClusterController {
                     Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
             receipts.clear();
             pausedGateways.clearProbes();
-            gatewayMillisByInstance.clear();
+            renewalMillisByStageId.clear();
         }
         lastTickMillis = nowMillis;
     }
@@ -259,16 +261,17 @@ public final class ClusterController {
 
     /** Dropping a stage is always safe: if its gateway is alive after all, the commit is refused and retryable. */
     private void dropAbandonedStages(ClusterState state, long nowMillis) {
-        Set<Long> owners = new HashSet<>();
         state.stages().forEach((stageId, stage) -> {
-            owners.add(stage.gatewayInstance());
-            long heardMillis = gatewayMillisByInstance.computeIfAbsent(stage.gatewayInstance(), instance -> nowMillis);
+            long heardMillis = renewalMillisByStageId.computeIfAbsent(stageId, _ -> nowMillis);
             if (nowMillis - heardMillis >= GATEWAY_TIMEOUT_MILLIS) {
-                LOGGER.info("dropping stage {} because its gateway sends no heartbeats", stageId);
+                LOGGER.info(
+                        "dropping stage {} because gateway instance {} does not report it",
+                        stageId,
+                        stage.gatewayInstance());
                 log.proposeRecord(new ControlRecord.StageDropped(stageId));
             }
         });
-        gatewayMillisByInstance.keySet().retainAll(owners);
+        renewalMillisByStageId.keySet().retainAll(state.stages().keySet());
     }
 
     /** The serving time grows only if the proposal commits, so a leader without a majority adds nothing to it. */

@@ -1,9 +1,11 @@
 package dev.tidemark.commit.control;
 
+import java.util.Set;
+
 /**
  * What a gateway process needs the cluster to keep.
  *
- * @param instanceId identifies the process as the owner of its stages
+ * @param stageIds the stages that it still uses
  * @param oldestReadTimestamp the oldest timestamp that it still reads at, or {@link Long#MAX_VALUE}
  */
-public record GatewayStatus(long instanceId, long oldestReadTimestamp) {}
+public record GatewayStatus(Set<Long> stageIds, long oldestReadTimestamp) {}

@@ -170,7 +170,7 @@ class ClusterControllerTest {
         SimulatedController cluster = startCluster(3, 3);
         long backupTimestamp = cluster.getState().lastTimestamp();
         for (int renewal = 0; renewal < 10; renewal++) {
-            cluster.controller.renewLease(new GatewayStatus(1, backupTimestamp));
+            cluster.controller.renewLease(new GatewayStatus(Set.of(), backupTimestamp));
             cluster.runFor(ofSeconds(3));
         }
         assertThat(cluster.getState().since()).isEqualTo(backupTimestamp);
@@ -245,12 +245,22 @@ class ClusterControllerTest {
         SimulatedController cluster = startCluster(3, 3);
         cluster.proposeRecord(new ControlRecord.StageOpened(101, 1));
         cluster.proposeRecord(new ControlRecord.StageOpened(102, 2));
+        cluster.nodes.get(1).stageIds = Set.of(101L);
+        cluster.nodes.get(2).stageIds = Set.of(102L);
         cluster.nodes.get(2).running = false;
         cluster.runFor(
                 Duration.ofMillis(ClusterController.GATEWAY_TIMEOUT_MILLIS).minusSeconds(2));
         assertThat(cluster.getState().stages()).containsOnlyKeys(101L, 102L);
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.getState().stages()).containsOnlyKeys(101L);
+    }
+
+    @Test
+    void dropsTheStageWhoseIdALiveGatewayNeverReceived() {
+        SimulatedController cluster = startCluster(3, 3);
+        cluster.proposeRecord(new ControlRecord.StageOpened(101, 1));
+        cluster.runFor(Duration.ofMillis(2 * ClusterController.GATEWAY_TIMEOUT_MILLIS));
+        assertThat(cluster.getState().stages()).isEmpty();
     }
 
     @Test

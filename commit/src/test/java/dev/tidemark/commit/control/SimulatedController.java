@@ -171,6 +171,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         boolean checkpointing = true;
         boolean serving = true;
         boolean hasGateway = true;
+        Set<Long> stageIds = Set.of();
         long oldestReadTimestamp = Long.MAX_VALUE;
         long durableTimestamp;
         /** The steps for which a new replica serves with only a checkpoint of the log's first entry. */
@@ -234,7 +235,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                     0,
                     topologyVersion,
                     statuses,
-                    hasGateway ? new GatewayStatus(identity.id(), oldestReadTimestamp) : null));
+                    hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
                 truncationTimestamp =
                         controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();

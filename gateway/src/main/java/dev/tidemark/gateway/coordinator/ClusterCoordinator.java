@@ -70,7 +70,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         services.copies().discardIdleCopies(knownTimestamp);
         services.queries().discardQueries(knownTimestamp);
         return new GatewayStatus(
-                services.instanceId(),
+                services.sequencer().copyStageIds(),
                 services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min)
                         - services.copies().getMaxAgeMicros());
     }

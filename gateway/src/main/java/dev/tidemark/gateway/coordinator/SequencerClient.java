@@ -9,7 +9,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.TransportException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Sends requests to the sequencer, wherever it runs. Any thread may call any method. */
@@ -24,6 +26,7 @@ final class SequencerClient {
 
     private final LeaderCaller leader;
     private final Platform platform;
+    private final Set<Long> stageIds = ConcurrentHashMap.newKeySet();
 
     SequencerClient(LeaderCaller leader, Platform platform) {
         this.leader = leader;
@@ -52,6 +55,25 @@ final class SequencerClient {
     /** Sends a request that is safe to repeat until it takes effect. */
     SequencerResponse.Done sendRequest(SequencerRequest request, Cancellation cancellation) {
         return finishCall(startCall(request), request, cancellation);
+    }
+
+    /**
+     * Opens a stage and returns its id, which {@link #copyStageIds} lists until {@link #releaseStage}. The cluster drops the stage of
+     * a request that was cancelled or whose response was lost, because no heartbeat lists it.
+     */
+    long openStage(long gatewayInstance, Cancellation cancellation) {
+        long stageId = sendRequest(new SequencerRequest.OpenStage(gatewayInstance), cancellation)
+                .timestamp();
+        stageIds.add(stageId);
+        return stageId;
+    }
+
+    void releaseStage(long stageId) {
+        stageIds.remove(stageId);
+    }
+
+    Set<Long> copyStageIds() {
+        return Set.copyOf(stageIds);
     }
 
     CompletableFuture<SequencerResponse> startCall(SequencerRequest request) {

@@ -127,9 +127,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private Stage openStageWithoutUpdates() {
         Stage current = stage;
         if (current == null) {
-            current = adoptStage(services.sequencer()
-                    .sendRequest(new SequencerRequest.OpenStage(services.instanceId()), getCancellation())
-                    .timestamp());
+            current = adoptStage(services.sequencer().openStage(services.instanceId(), getCancellation()));
         }
         return current;
     }
@@ -382,7 +380,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
         hold.close();
         limits.memory().close();
         Stage current = stage;
-        if (current != null && !stageCommitted) {
+        if (current == null) {
+            return;
+        }
+        services.sequencer().releaseStage(current.getId());
+        if (!stageCommitted) {
             services.platform().runInBackground(() -> dropStage(current.getId()));
         }
     }
