@@ -5,6 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.DataSource;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     private SizeBudget requestBudget;
     private @Nullable SpilledWrites spilledWrites;
+    private boolean exposesSpilledWrites;
     private boolean prefetching;
     private boolean staged;
     private boolean complete;
@@ -58,9 +60,23 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
     }
 
-    @Nullable
-    SpilledWrites getSpilledWrites() {
-        return spilledWrites;
+    void exposeSpilledWrites() {
+        exposesSpilledWrites = true;
+    }
+
+    /** Returns {@code committed} with the spilled rows that the statement at {@code index} sees. */
+    DataSource addSpilledRows(DataSource committed, int index) {
+        return exposesSpilledWrites
+                        && spilledWrites != null
+                        && statements.get(index).readsTables()
+                ? spilledWrites.createSource(committed, statements.subList(0, index))
+                : committed;
+    }
+
+    void closeSpilledWrites() {
+        if (spilledWrites != null) {
+            spilledWrites.close();
+        }
     }
 
     /** Notes that no statement will be added. */

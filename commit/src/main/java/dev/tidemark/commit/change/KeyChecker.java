@@ -7,6 +7,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -60,12 +61,31 @@ final class KeyChecker {
                                 .orElseThrow());
     }
 
+    @Nullable
+    SqlError findFirstCollision(List<TableChanges> tables, Overlay overlay, boolean defersProbe) {
+        for (TableChanges changes : tables) {
+            if (findCollision(changes, overlay, defersProbe) instanceof SqlError error) {
+                return error;
+            }
+        }
+        return null;
+    }
+
     /** Notes the keys of {@code changes} in {@code keysByTable}, so that those of several statements are read in one round. */
     void collectKeys(TableChanges changes, Map<Integer, Set<Bytes>> keysByTable) {
         Set<Bytes> newKeys = getNewKeys(catalog.get().getTable(changes.tableId()), changes);
         if (!newKeys.isEmpty()) {
             keysByTable.computeIfAbsent(changes.tableId(), _ -> new HashSet<>()).addAll(newKeys);
         }
+    }
+
+    /** Probes in one round the keys of those {@code statements} that have a received error, which every catch-up checks. */
+    void prefetchKeysOfFailedWrites(List<LiveStatement> statements) {
+        Map<Integer, Set<Bytes>> keysByTable = new HashMap<>(0);
+        statements.stream()
+                .filter(LiveStatement::hasReceivedError)
+                .forEach(failed -> failed.getChanges().forEach(changes -> collectKeys(changes, keysByTable)));
+        source.prefetchReads(List.of(), keysByTable);
     }
 
     private static Set<Bytes> getNewKeys(TableDefinition table, TableChanges changes) {

@@ -130,6 +130,10 @@ public final class LiveStatement implements AutoCloseable {
         return plan != null && plan.readsTables();
     }
 
+    boolean isPointAccess() {
+        return plan == null || plan.isPointAccess();
+    }
+
     public boolean isQuery() {
         return plan != null && plan.getTargetTable() == null;
     }

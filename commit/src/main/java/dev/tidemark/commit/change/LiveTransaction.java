@@ -45,7 +45,6 @@ public final class LiveTransaction implements AutoCloseable {
 
     private boolean hasDeferredProbes;
     private boolean complete;
-    private boolean readsSpilledWrites;
     /** Present once catch-ups skip the unchanged keys. {@link #overlay} is then empty until {@link #restartPass}. */
     private @Nullable PartialCatchUp partialCatchUp;
 
@@ -86,7 +85,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Lets further statements read those files. No blind write may follow them. */
     public void exposeSpilledWrites() {
-        readsSpilledWrites = router.getSpilledWrites() != null;
+        router.exposeSpilledWrites();
     }
 
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
@@ -122,7 +121,7 @@ public final class LiveTransaction implements AutoCloseable {
             }
             if (complete) {
                 hydrateIfNecessary(statement);
-            } else if (isPointAccess(statement) && router.retainsUpdates()) {
+            } else if (statement.isPointAccess() && router.retainsUpdates()) {
                 router.runPrefetch(() -> hydrateIfNecessary(statement));
             } else {
                 // The statement may be skipped, and its updates could not be retracted if they were only in the stage.
@@ -133,11 +132,6 @@ public final class LiveTransaction implements AutoCloseable {
             }
         }
         source.prefetchReads(reads, keysByTable);
-    }
-
-    private static boolean isPointAccess(LiveStatement statement) {
-        ExecutablePlan plan = statement.getPlan();
-        return plan == null || plan.isPointAccess();
     }
 
     /**
@@ -161,7 +155,7 @@ public final class LiveTransaction implements AutoCloseable {
         while (error == null && succeededCount < statementCount) {
             LiveStatement statement = statements.get(succeededCount);
 
-            statement.setSource(createSource(statement, overlay));
+            statement.setSource(createSource(router.addSpilledRows(source, succeededCount), overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
         }
@@ -170,7 +164,7 @@ public final class LiveTransaction implements AutoCloseable {
     /** Evaluates the next statement. One that accesses few rows stays removable, however much the transaction has written. */
     public void evaluateRemovably() {
         int statementCount = succeededCount + 1;
-        if (isPointAccess(statements.get(succeededCount))) {
+        if (statements.get(succeededCount).isPointAccess()) {
             router.runPrefetch(() -> evaluateUpTo(statementCount));
         } else {
             evaluateUpTo(statementCount);
@@ -287,18 +281,10 @@ public final class LiveTransaction implements AutoCloseable {
         long previousTimestamp = timestamp;
         timestamp = newTimestamp;
         if (!isSmall()) {
-            List<ReadSpec> sharedReads = statements.size() == 1
-                    ? List.of()
-                    : statements.stream()
-                            .flatMap(statement -> statement.getInitialReads().stream())
-                            .filter(spec -> spec.reduction() == null)
-                            .toList();
-            source.runWithChanges(
-                    sharedReads,
-                    previousTimestamp,
-                    partialCatchUp instanceof PartialCatchUp partial
-                            ? () -> advancePartially(partial, previousTimestamp)
-                            : this::advanceDataflows);
+            PartialCatchUp partial = partialCatchUp;
+            Runnable pass =
+                    partial == null ? this::advanceDataflows : () -> advancePartially(partial, previousTimestamp);
+            source.runWithChanges(statements, previousTimestamp, pass);
         } else if (updateCount > 0) {
             workingSet.removeHints();
             resetReaders();
@@ -460,13 +446,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Returns the reads of the statements, carried or not, without their rows. */
     public ReadSet collectStatementReads() {
-        ReadSet reads = new ReadSet();
-        reads.addAll(source.getUncarriedReads());
-        getCarriedReads().stream()
-                .map(CarriedRead::spec)
-                .filter(spec -> !WorkingSet.isHint(spec))
-                .forEach(reads::add);
-        return reads;
+        return source.collectReads();
     }
 
     /** Returns the reads of the streamed queries. */
@@ -480,9 +460,7 @@ public final class LiveTransaction implements AutoCloseable {
     public void close() {
         statements.forEach(LiveStatement::close);
         streamedQueries.close();
-        if (router.getSpilledWrites() instanceof SpilledWrites spilled) {
-            spilled.close();
-        }
+        router.closeSpilledWrites();
     }
 
     private void hydrateIfNecessary(LiveStatement statement) {
@@ -522,9 +500,7 @@ public final class LiveTransaction implements AutoCloseable {
         if (error == null && (table == null || earlier.isReadable(table.id()))) {
             boolean defersProbe = defersProbe(succeededCount);
             hasDeferredProbes |= defersProbe && statement.insertsKeys();
-            for (TableChanges changes : newChanges) {
-                error = error == null ? keys.findCollision(changes, earlier, defersProbe) : error;
-            }
+            error = keys.findFirstCollision(newChanges, earlier, defersProbe);
         }
         if (statement.getReceived() != null) {
             error = statement.givesReceivedResult(error) ? null : ReceivedResult.CONFLICT;
@@ -578,7 +554,7 @@ public final class LiveTransaction implements AutoCloseable {
             host.getCancellation().throwIfCancelled();
             List<TableChanges> previousChanges = statement.getVisibleChanges();
             int index = succeededCount;
-            statement.setSource(createSource(statement, previousOverlay));
+            statement.setSource(createSource(router.addSpilledRows(source, succeededCount), previousOverlay));
             statement.advanceTimestamp(timestamp, router);
             finishStatement(statement);
             previousOverlay.applyStatement(index, statement, previousChanges);
@@ -590,11 +566,7 @@ public final class LiveTransaction implements AutoCloseable {
         restartPass();
         partialCatchUp = new PartialCatchUp(statements, timestamp, host, this::getCatalog, this::defersProbe);
         source.stopCarryingLargeReads(host.getLimits().maxRowCount());
-        Map<Integer, Set<Bytes>> keysByTable = new HashMap<>(0);
-        statements.stream()
-                .filter(LiveStatement::hasReceivedError)
-                .forEach(failed -> failed.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable)));
-        source.prefetchReads(List.of(), keysByTable);
+        keys.prefetchKeysOfFailedWrites(statements);
     }
 
     /** As {@link #advanceDataflows}, but it resolves and checks only the keys that have changed. */
@@ -603,46 +575,16 @@ public final class LiveTransaction implements AutoCloseable {
         try (PartialPass pass = partial.startPass(previousTimestamp, timestamp)) {
             partial.markCommittedKeys(pass, previousTimestamp, timestamp);
             for (LiveStatement statement : statements) {
-                host.getCancellation().throwIfCancelled();
-                int knownCount = statement.getUpdates().size();
-                statement.setSource(pass.createSource(createBaseSource(statement)));
-                statement.advanceTimestamp(timestamp, router);
-                partial.addCorrections(pass, succeededCount, knownCount);
-                checkStatement(statement, resolveChangedKeys(statement, pass), pass.getOverlay());
+                PartialCatchUp.Resolution resolution = partial.advanceStatement(
+                        pass, succeededCount, router.addSpilledRows(source, succeededCount), timestamp, router);
+                error = resolution.error();
+                checkStatement(statement, resolution.changes(), pass.getOverlay());
                 if (error != null) {
                     return;
                 }
                 pass.applyUpTo(++succeededCount);
             }
         }
-    }
-
-    /** Returns the changes of {@code statement} that must be checked again, and sets {@link #error}. */
-    private List<TableChanges> resolveChangedKeys(LiveStatement statement, PartialPass pass) {
-        if (statement.hasReceivedError()) {
-            // Any of its keys may be the one that must still collide.
-            error = statement.resolveChanges(catalog);
-            statement.getUpdates().forEach(update -> pass.loadKey(update.tableId(), update.key()));
-            return statement.getChanges();
-        }
-        error = statement.findEvaluationError();
-        try {
-            return error == null && !statement.isOnlyStaged() ? pass.resolveChangedKeys() : List.of();
-        } catch (SqlException e) {
-            error = e.getError();
-            return List.of();
-        }
-    }
-
-    private DataSource createBaseSource(LiveStatement statement) {
-        return readsSpilledWrites && statement.readsTables()
-                ? Objects.requireNonNull(router.getSpilledWrites())
-                        .createSource(source, statements.subList(0, succeededCount))
-                : source;
-    }
-
-    private DataSource createSource(LiveStatement statement, Overlay previous) {
-        return createSource(createBaseSource(statement), previous);
     }
 
     private DataSource createSource(DataSource base, Overlay previous) {

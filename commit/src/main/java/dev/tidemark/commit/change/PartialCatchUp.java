@@ -1,6 +1,9 @@
 package dev.tidemark.commit.change;
 
 import com.google.common.collect.Iterables;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -10,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link PartialPass}es of a staged transaction share. No statement may be added or undone. Not thread-safe. */
 final class PartialCatchUp {
@@ -21,6 +25,9 @@ final class PartialCatchUp {
     private final TransactionHost host;
     private final Supplier<Catalog> catalog;
     private final IntPredicate defersProbe;
+
+    /** The error of a statement, not counting collisions, and those of its changes whose keys must be checked again. */
+    record Resolution(@Nullable SqlError error, List<TableChanges> changes) {}
 
     /** All {@code statements} must have succeeded at {@code timestamp}. {@code defersProbe} tests the index of one. */
     PartialCatchUp(
@@ -62,9 +69,28 @@ final class PartialCatchUp {
         }
     }
 
-    /** Passes the updates of the statement at {@code index}, except its first {@code knownCount}, to {@code pass}. */
-    void addCorrections(PartialPass pass, int index, int knownCount) {
+    /** Catches up the statement at {@code index}, which is the next one of {@code pass}. */
+    Resolution advanceStatement(
+            PartialPass pass, int index, DataSource committed, long timestamp, ChangeRouter router) {
+        host.getCancellation().throwIfCancelled();
+        LiveStatement statement = statements.get(index);
+        int knownCount = statement.getUpdates().size();
+        statement.setSource(pass.createSource(committed));
+        statement.advanceTimestamp(timestamp, router);
         visitUpdates(index, knownCount, pass::addCorrection);
+        if (statement.hasReceivedError()) {
+            // Any of its keys may be the one that must still collide.
+            statement.getUpdates().forEach(update -> pass.loadKey(update.tableId(), update.key()));
+            SqlError error = statement.resolveChanges(catalog.get());
+            return new Resolution(error, statement.getChanges());
+        }
+        SqlError error = statement.findEvaluationError();
+        try {
+            return new Resolution(
+                    error, error == null && !statement.isOnlyStaged() ? pass.resolveChangedKeys() : List.of());
+        } catch (SqlException e) {
+            return new Resolution(e.getError(), List.of());
+        }
     }
 
     /** No statement reads or collides with the changes of an accumulation, so it skips those. */

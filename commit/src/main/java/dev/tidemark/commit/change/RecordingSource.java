@@ -68,6 +68,16 @@ final class RecordingSource implements DataSource {
         this.mustStaySmall = mustStaySmall;
     }
 
+    ReadSet collectReads() {
+        ReadSet reads = new ReadSet();
+        reads.addAll(uncarriedReads);
+        workingSet.toReads().stream()
+                .map(CarriedRead::spec)
+                .filter(spec -> !WorkingSet.isHint(spec))
+                .forEach(reads::add);
+        return reads;
+    }
+
     ReadSet getUncarriedReads() {
         return uncarriedReads;
     }
@@ -157,9 +167,15 @@ final class RecordingSource implements DataSource {
 
     /**
      * Runs {@code catchUp}, in which dataflows advance from {@code afterTimestamp} to the current timestamp. The changes of
-     * {@code specs} take one read for each table and index, where the statements would make one each, one after another.
+     * the initial reads of {@code statements} take one read for each table and index, where the statements would make one each, one after another.
      */
-    void runWithChanges(List<ReadSpec> specs, long afterTimestamp, Runnable catchUp) {
+    void runWithChanges(List<LiveStatement> statements, long afterTimestamp, Runnable catchUp) {
+        List<ReadSpec> specs = statements.size() == 1
+                ? List.of()
+                : statements.stream()
+                        .flatMap(statement -> statement.getInitialReads().stream())
+                        .filter(spec -> spec.reduction() == null)
+                        .toList();
         try {
             for (ReadSpec spec : mergeKeys(specs)) {
                 SizeBudget changeBudget = new SizeBudget(MAX_PREFETCHED_CHANGE_COUNT, MAX_PREFETCHED_CHANGE_BYTES);

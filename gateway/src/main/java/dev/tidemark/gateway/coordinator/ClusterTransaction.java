@@ -219,7 +219,7 @@ final class ClusterTransaction implements Transaction {
                 current.add(statements.get(count));
             }
             live.evaluateRemovably();
-            hasUncheckedKeys |= live.getError() == null && !checkStagedKeys(current, index);
+            hasUncheckedKeys |= live.getError() == null && !current.checkStagedKeys(index);
         }
         return live.getError();
     }
@@ -243,7 +243,7 @@ final class ClusterTransaction implements Transaction {
             if (live.getError() == null) {
                 state.getLimits().memory().checkRetention();
             }
-            boolean isChecked = checkStagedKeys(current, index);
+            boolean isChecked = current.checkStagedKeys(index);
             if (live.getError() != null
                     && write.getFixedError() == null
                     && write.getTargetTable() instanceof TableDefinition table) {
@@ -263,18 +263,6 @@ final class ClusterTransaction implements Transaction {
         }
         addWrite(new Step(statement, null, false));
         return Results.copyResult(write, live.isStaged());
-    }
-
-    /** Checks the keys that the evaluation of the statement at {@code index} has not. Returns false if they remain unchecked. */
-    private static boolean checkStagedKeys(Workspace current, int index) {
-        LiveTransaction live = current.getLive();
-        LiveStatement write = live.getStatements().get(index);
-        if (!live.isStaged() || !write.insertsKeys() || live.hasProbedKeys(write)) {
-            return true;
-        }
-        // The stage must not hold the changes of the statements that were prefetched.
-        current.truncateStatements(index + 1);
-        return live.checkKeysOfLastStatement(current.getStatement(index).input() != null);
     }
 
     /** Makes {@code statement} the next one of the workspace, runs {@code evaluation}, and throws the statement's error. */

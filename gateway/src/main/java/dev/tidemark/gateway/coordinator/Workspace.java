@@ -175,6 +175,17 @@ final class Workspace implements TransactionHost, AutoCloseable {
         statements.subList(statementCount, statements.size()).clear();
     }
 
+    /** Checks the keys that the evaluation of the statement at {@code index} has not. Returns false if they remain unchecked. */
+    boolean checkStagedKeys(int index) {
+        LiveStatement write = live.getStatements().get(index);
+        if (!live.isStaged() || !write.insertsKeys() || live.hasProbedKeys(write)) {
+            return true;
+        }
+        // The stage must not hold the changes of the statements that were prefetched.
+        truncateStatements(index + 1);
+        return live.checkKeysOfLastStatement(getStatement(index).input() != null);
+    }
+
     /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. */
     void undoStatements(int startIndex) {
         live.undoStatements(startIndex);
