@@ -188,6 +188,13 @@ public final class MemoryContext implements AutoCloseable {
         return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), true);
     }
 
+    /** Sets whether the work is likely to be short, so that it may pass larger waiters while it is of moderate size. */
+    public void setBypassAllowed(boolean allowed) {
+        if (client != null) {
+            client.mayBypass = allowed;
+        }
+    }
+
     /** Ends the position in the queue and the claims of the work so far, in a root context that outlives it. Only its own thread may call it. */
     public void releaseClaims() {
         if (client != null) {

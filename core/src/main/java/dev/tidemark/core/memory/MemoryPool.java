@@ -4,7 +4,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Up to {@link #GUARANTEED_BYTES} it is never delayed or refused. Admission bounds the number of such contexts.
  *   <li>Up to {@link #SMALL_BYTES} it can use the last eighth of the pool, which larger contexts cannot.
  *   <li>A larger one waits, oldest first, while the pool is {@linkplain MemoryContext#isScarce scarce}. One context at a time
- *       has <em>priority</em> and keeps growing, so waiters that hold memory cannot deadlock.
+ *       has <em>priority</em> and keeps growing, so waiters that hold memory cannot deadlock. A few pass through the {@link BypassQueue}.
  * </ul>
  *
  * <p>It takes no lock, because event loops call it, and they are the carriers of the virtual threads that would hold the lock.
@@ -86,8 +85,8 @@ public final class MemoryPool {
     private final AtomicLong refusalCount = new AtomicLong();
     private final AtomicInteger waiterCount = new AtomicInteger();
     private final AtomicReference<@Nullable Priority> priority = new AtomicReference<>();
-    private final NavigableSet<Waiter> waiters = new ConcurrentSkipListSet<>(
-            Comparator.<Waiter>comparingLong(waiter -> waiter.age).thenComparingLong(waiter -> waiter.id));
+    private final NavigableSet<Waiter> waiters = new ConcurrentSkipListSet<>(Waiter.ARRIVAL_ORDER);
+    private final BypassQueue bypass;
 
     private volatile long lastGrantNanos = System.nanoTime();
 
@@ -101,6 +100,7 @@ public final class MemoryPool {
 
         overloadBytes = capacityBytes / 4 * 3;
         largeLimitBytes = capacityBytes / 8 * 7;
+        bypass = new BypassQueue(capacityBytes - largeLimitBytes);
     }
 
     /** Returns a root context whose waits end with the current {@code cancellation}, or once no waiter has advanced for {@code maxWaitMillis}. */
@@ -157,7 +157,7 @@ public final class MemoryPool {
 
     /** Returns what large contexts could hold if all running ones ended. */
     private long getAttainableBytes() {
-        return getGrowthLimitBytes()
+        return Math.min(capacityBytes, largeLimitBytes + smallBytes.get())
                 - idleBytes.get()
                 - inactiveBytes.get()
                 - queuedBytes.get()
@@ -167,7 +167,7 @@ public final class MemoryPool {
 
     /** Returns the usage up to which large contexts grow. It leaves free what small contexts do not use of their share. */
     private long getGrowthLimitBytes() {
-        return Math.min(capacityBytes, largeLimitBytes + smallBytes.get());
+        return Math.min(capacityBytes, largeLimitBytes + smallBytes.get() + bypass.getRunningBytes());
     }
 
     /** Returns the most that large work may keep while its clients are idle: a quarter of what the sessions leave. */
@@ -267,7 +267,10 @@ public final class MemoryPool {
         private final Queue<MemoryContext> headrooms = new ConcurrentLinkedQueue<>();
 
         /** The largest size that was granted. Work that streams in constant memory does not wait again. */
-        private volatile long grantedBytes;
+        volatile long grantedBytes;
+
+        /** Whether the work may use the {@link BypassQueue}. */
+        volatile boolean mayBypass;
 
         /** The position of the first wait among those of all clients, or 0. */
         volatile long age;
@@ -373,6 +376,7 @@ public final class MemoryPool {
         /** Returns whether the work must end. Its bytes then stop counting as idle, so that no more work ends than is necessary. */
         boolean recordStall(long heldBytes) {
             releasePriority();
+            bypass.releaseSlot(this);
             setRetainedBytes(roundToGranule(heldBytes));
             setStalledBytes(heldBytes > SMALL_BYTES ? retainedBytes : 0);
             boolean mustEnd = ownStalledBytes > 0 && isBlockedByStalledWork();
@@ -399,6 +403,7 @@ public final class MemoryPool {
             }
             if (grantedBytes != 0 || age != 0) {
                 releasePriority();
+                bypass.removeClient(this);
                 grantedBytes = 0;
                 age = 0;
             }
@@ -449,6 +454,7 @@ public final class MemoryPool {
             boolean grows = requiredBytes > grantedBytes;
             long limitBytes = !grows ? getGrowthLimitBytes() : waiterCount.get() == 0 ? getScarceBytes() : 0;
             if (!tryGrant(context, pendingBytes, limitBytes)
+                    && !(bypass.allowGrowth(this, requiredBytes) && tryGrant(context, pendingBytes, capacityBytes))
                     && !(renewPriority() && tryGrant(context, pendingBytes, getGrowthLimitBytes()))) {
                 waitInQueue(context, heldBytes, pendingBytes);
             }
@@ -483,11 +489,15 @@ public final class MemoryPool {
                     waitingBytes.addAndGet(waiter.evictableBytes) > capacityBytes / 2 && waiter.evictableBytes > 0;
             isQueueFull |= waiterCount.incrementAndGet() > capacityBytes / (4 * GUARANTEED_BYTES);
             waiters.add(waiter);
+            if (mayBypass) {
+                bypass.addWaiter(waiter);
+            }
             try (MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
                 awaitGrant(waiter, context, isNewcomer && isQueueFull);
                 lastGrantNanos = System.nanoTime();
             } finally {
                 waiters.remove(waiter);
+                bypass.removeWaiter(waiter);
                 blockedWaiter.compareAndSet(waiter, null);
                 waiterCount.decrementAndGet();
                 waitingBytes.addAndGet(-waiter.evictableBytes);
@@ -513,6 +523,9 @@ public final class MemoryPool {
                 }
                 boolean hasPriority = isFirst && (renewPriority() || tryTakePriority());
                 if (hasPriority && tryGrant(context, waiter.pendingBytes, getGrowthLimitBytes())) {
+                    return;
+                }
+                if (tryBypass(waiter, context)) {
                     return;
                 }
                 long roomBytes = waiter.getRoomBytes(getAttainableBytes());
@@ -547,6 +560,16 @@ public final class MemoryPool {
                 long pollMillis = isFirst ? FIRST_WAITER_POLL_MILLIS : WAITER_POLL_MILLIS;
                 cancellation.get().await(signal.completeOnTimeout(false, pollMillis, TimeUnit.MILLISECONDS));
             }
+        }
+
+        private boolean tryBypass(Waiter waiter, MemoryContext context) {
+            boolean isAdmitted = bypass.allowGrowth(this, waiter.heldBytes + waiter.pendingBytes);
+            boolean isGranted =
+                    (isAdmitted || bypass.isNext(waiter)) && tryGrant(context, waiter.pendingBytes, capacityBytes);
+            if (isGranted && !isAdmitted) {
+                bypass.admitClient(this);
+            }
+            return isGranted;
         }
 
         private boolean hasPriority() {

@@ -1,10 +1,14 @@
 package dev.tidemark.core.memory;
 
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One request in the queue of a {@link MemoryPool}. */
 final class Waiter {
+    static final Comparator<Waiter> ARRIVAL_ORDER =
+            Comparator.<Waiter>comparingLong(waiter -> waiter.age).thenComparingLong(waiter -> waiter.id);
+
     /** Only work that began to wait within this time after a waiter may pass it, so that it is passed a bounded number of times. */
     private static final long MAX_PASSING_NANOS = TimeUnit.SECONDS.toNanos(10);
 

@@ -4,6 +4,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ public final class WorkAccount implements AutoCloseable {
     private static final long FIRST_BATCH_BYTES = 2 << 20;
 
     private final MemoryPool memoryPool;
+    private final CapacityPool statementPool;
     private final Supplier<Cancellation> cancellation;
     private final MemoryContext memory;
     private final MemoryContext resultMemory;
@@ -45,6 +47,8 @@ public final class WorkAccount implements AutoCloseable {
                 .memory()
                 .openContext(cancellation, admission.getLargeWorkWaitMillis(), this::prepareMemoryWait, sessionMemory);
         resultMemory = memory.createChild();
+        statementPool = admission.statements();
+        memory.setBypassAllowed(true);
     }
 
     public MemoryContext getMemory() {
@@ -63,7 +67,7 @@ public final class WorkAccount implements AutoCloseable {
             smallStatementPool.set(pool);
         } else {
             // A large COPY waits for its client during the call.
-            streamingPools.add(pool);
+            addStreamingPermit(pool);
         }
         try {
             return pool.isForSmallStatements() || memoryPool.getWaiterCount() < MIN_CONGESTED_WAITER_COUNT
@@ -73,8 +77,7 @@ public final class WorkAccount implements AutoCloseable {
             if (pool.isForSmallStatements()) {
                 releaseSmallStatementPermit();
             } else {
-                streamingPools.remove(pool);
-                pool.release(1);
+                releaseStreamingPermit(pool);
             }
         }
     }
@@ -82,11 +85,8 @@ public final class WorkAccount implements AutoCloseable {
     /** Acquires a permit that is held while the client reads, and returns the action that releases it. */
     public Runnable acquireStreamingPermit(CapacityPool pool) {
         acquirePermit(pool);
-        streamingPools.add(pool);
-        return () -> {
-            streamingPools.remove(pool);
-            pool.release(1);
-        };
+        addStreamingPermit(pool);
+        return () -> releaseStreamingPermit(pool);
     }
 
     public boolean hasOpenLargeResult() {
@@ -116,6 +116,22 @@ public final class WorkAccount implements AutoCloseable {
                 pool.acquire(1, cancellation.get());
             }
         }
+    }
+
+    private void addStreamingPermit(CapacityPool pool) {
+        streamingPools.add(pool);
+        updateBypass();
+    }
+
+    private void releaseStreamingPermit(CapacityPool pool) {
+        streamingPools.remove(pool);
+        updateBypass();
+        pool.release(1);
+    }
+
+    /** Scans, large results and streams keep their memory for as long as their client does not read. */
+    private void updateBypass() {
+        memory.setBypassAllowed(Collections.frequency(streamingPools, statementPool) == streamingPools.size());
     }
 
     private void prepareMemoryWait() {
