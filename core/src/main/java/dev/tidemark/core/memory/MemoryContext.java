@@ -134,7 +134,7 @@ public final class MemoryContext implements AutoCloseable {
         MemoryContext headroom = createChild();
         if (client != null) {
             headroom.acquireBytes(0, byteCount);
-            client.addHeadroom(headroom);
+            client.headrooms.addHeadroom(headroom);
         }
         return headroom;
     }

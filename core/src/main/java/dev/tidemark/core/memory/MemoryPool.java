@@ -6,9 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.Iterator;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -127,6 +125,12 @@ public final class MemoryPool {
     /** Returns a root context for a shared thread. It passes the waiters, which may depend on its work, or is refused at once. */
     public MemoryContext openNonBlockingContext() {
         return openContext(Cancellation::new, 0);
+    }
+
+    /** Counts bytes outside any context for work that waits in another queue, or releases them if {@code byteCount} is negative. */
+    public void addQueuedBytes(long byteCount) {
+        queuedBytes.addAndGet(byteCount);
+        usedBytes.addAndGet(byteCount);
     }
 
     public long getCapacityBytes() {
@@ -263,8 +267,7 @@ public final class MemoryPool {
         private final MemoryContext sessionMemory;
         private final AtomicBoolean suspended = new AtomicBoolean();
 
-        /** The recent results of {@link MemoryContext#acquireHeadroom}. */
-        private final Queue<MemoryContext> headrooms = new ConcurrentLinkedQueue<>();
+        final Headrooms headrooms = new Headrooms();
 
         /** The largest size that was granted. Work that streams in constant memory does not wait again. */
         volatile long grantedBytes;
@@ -325,21 +328,6 @@ public final class MemoryPool {
         /** Returns the size up to which a context may take memory that it can do without. */
         long getSpareLimitBytes() {
             return largeLimitBytes / 3 * 2;
-        }
-
-        void addHeadroom(MemoryContext headroom) {
-            headrooms.removeIf(context -> context.getUsedBytes() == 0);
-            headrooms.add(headroom);
-        }
-
-        /** Releases up to {@code excessBytes} of headroom. */
-        private void reduceHeadroom(long excessBytes) {
-            long remainingBytes = excessBytes;
-            for (MemoryContext headroom : headrooms) {
-                long byteCount = Math.min(remainingBytes, headroom.getUsedBytes());
-                headroom.addBytes(-byteCount);
-                remainingBytes -= byteCount;
-            }
         }
 
         void retainBytes(long heldBytes) {
@@ -431,7 +419,7 @@ public final class MemoryPool {
         void awaitCapacity(MemoryContext root, MemoryContext context, long pendingBytes) {
             long heldBytes = root.getUsedBytes();
             if (heldBytes + pendingBytes > getSpareLimitBytes()) {
-                reduceHeadroom(heldBytes + pendingBytes - getSpareLimitBytes());
+                headrooms.reduceHeadroom(heldBytes + pendingBytes - getSpareLimitBytes());
                 heldBytes = root.getUsedBytes();
             }
             if (isSmallWithRoom(heldBytes, pendingBytes)) {

@@ -88,6 +88,27 @@ class MemoryPoolTest {
         huge.join();
     }
 
+    /** The pool is at the limit of large work, and the first waiter needs all of that. */
+    @Test
+    void moderateWorkPassesALargeWaiterWithoutDelayingIt() {
+        MemoryContext running = openContext(0);
+        running.addBytes(LARGE_LIMIT_BYTES);
+        CompletableFuture<?> large = startWaiter(openContext(LONG_WAIT_MILLIS), LARGE_LIMIT_BYTES);
+        List<MemoryContext> moderate = IntStream.range(0, 5)
+                .mapToObj(_ -> openContext(LONG_WAIT_MILLIS))
+                .toList();
+        moderate.forEach(context -> context.setBypassAllowed(true));
+        for (MemoryContext context : moderate.subList(0, 4)) {
+            assertThat(startWaiter(context, MEBIBYTE)).succeedsWithin(TIMEOUT);
+        }
+        CompletableFuture<?> fifth = startWaiter(moderate.getLast(), MEBIBYTE);
+        assertThat(fifth).isNotDone();
+        moderate.getFirst().close();
+        assertThat(fifth).succeedsWithin(TIMEOUT);
+        running.close();
+        assertThat(large).succeedsWithin(TIMEOUT);
+    }
+
     /** The first waiter fits only once the second one has run and released the input of its session. */
     @Test
     void waiterDoesNotBlockTheSessionWhoseInputItNeeds() {

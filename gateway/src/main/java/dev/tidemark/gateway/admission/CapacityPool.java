@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bounded resource of one gateway, granted in arrival order. Any thread may call it. */
 public final class CapacityPool {
+    /** What the stack and the statement of a waiter add to an idle session. */
+    private static final long WAITER_BYTES = 6 << 10;
+
     private final String resourceName;
     private final int capacity;
     private final long maxWaitMillis;
@@ -97,6 +100,7 @@ public final class CapacityPool {
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         waiters.add(new Waiter(count, granted));
         grantUnits();
+        countWaiterBytes(WAITER_BYTES);
         try {
             for (long waitMillis = maxWaitMillis;
                     waitMillis > 0 && !granted.isDone();
@@ -112,8 +116,15 @@ public final class CapacityPool {
             }
             throw e;
         } finally {
+            countWaiterBytes(-WAITER_BYTES);
             // A waiter that gives up may have been in front of smaller requests.
             grantUnits();
+        }
+    }
+
+    private void countWaiterBytes(long byteCount) {
+        if (memory != null) {
+            memory.addQueuedBytes(byteCount);
         }
     }
 

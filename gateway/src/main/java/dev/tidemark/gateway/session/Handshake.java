@@ -36,6 +36,8 @@ final class Handshake {
     /** A gateway that cannot reach the log refuses new sessions, so that clients try another. */
     private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
+    private static final long TICK_MILLIS = 100;
+
     private static final SqlError TIMEOUT =
             SqlError.of(SqlState.QUERY_CANCELED, "canceling authentication due to timeout");
     private static final SqlError UNAVAILABLE = SqlError.of(
@@ -76,8 +78,7 @@ final class Handshake {
         if (!services.coordinator().isReady()) {
             throw UNAVAILABLE.toException();
         }
-        activity.startTerminationTimer(CATALOG_TIMEOUT_MILLIS, UNAVAILABLE);
-        Catalog catalog = CatalogUpgrader.awaitUpgradedCatalog(services.coordinator(), activity.getCancellation());
+        Catalog catalog = awaitCatalog();
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         UserDefinition user = authenticateUser(userName, services.users().findUser(catalog, userName));
         String databaseName = parameters.getOrDefault("database", DATABASE_NAME);
@@ -104,6 +105,28 @@ final class Handshake {
     private static boolean isPgBouncer(Map<String, String> parameters) {
         List<String> names = List.copyOf(parameters.keySet());
         return names.indexOf("database") == 0 && names.getLast().equals("user");
+    }
+
+    private Catalog awaitCatalog() {
+        activity.startTerminationTimer(TIMEOUT_MILLIS, UNAVAILABLE);
+        Thread timer = Thread.startVirtualThread(this::terminateAfterCatalogTimeout);
+        try {
+            return CatalogUpgrader.awaitUpgradedCatalog(services.coordinator(), activity.getCancellation());
+        } finally {
+            timer.interrupt();
+        }
+    }
+
+    /** Counts ticks on the session's own scheduler, because the time that it waits for a processor says nothing about the log. */
+    private void terminateAfterCatalogTimeout() {
+        try {
+            for (long elapsedMillis = 0; elapsedMillis < CATALOG_TIMEOUT_MILLIS; elapsedMillis += TICK_MILLIS) {
+                Thread.sleep(TICK_MILLIS);
+            }
+            activity.terminate(UNAVAILABLE);
+        } catch (InterruptedException _) {
+            // The catalog has arrived.
+        }
     }
 
     private StartupPacket.Startup readStartup() {

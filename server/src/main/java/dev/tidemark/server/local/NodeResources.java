@@ -3,6 +3,7 @@ package dev.tidemark.server.local;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.commit.format.Topology.Role;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -18,6 +19,8 @@ record NodeResources(long heapMegabytes, int processorCount) {
 
     /** Load is uneven, so each node sizes its thread pools for this multiple of an equal share of the processors. */
     private static final int PROCESSOR_OVERCOMMIT = 2;
+
+    private static final int PROCESSORS_PER_COLLECTOR_THREAD = 4;
 
     static long getDefaultClusterMegabytes(int nodeCount) {
         long machineMegabytes =
@@ -40,7 +43,13 @@ record NodeResources(long heapMegabytes, int processorCount) {
     }
 
     List<String> formatJvmOptions() {
-        return List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + processorCount);
+        List<String> options =
+                new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + processorCount));
+        if (processorCount <= PROCESSORS_PER_COLLECTOR_THREAD) {
+            // ZGC would use one thread, even while all others wait for it.
+            options.add("-XX:ConcGCThreads=" + processorCount);
+        }
+        return options;
     }
 
     private static int getHeapWeight(Set<Role> roles) {

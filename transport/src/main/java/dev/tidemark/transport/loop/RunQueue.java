@@ -30,6 +30,7 @@ final class RunQueue implements Executor {
     private final Queue<Runnable> slices = new ConcurrentLinkedQueue<>();
     private volatile Carrier carrier;
     private volatile boolean closed;
+    private volatile boolean congested;
     private volatile @Nullable LoopSlice lastLoopSlice;
 
     private record LoopSlice(Runnable slice, long queuedNanos) implements Runnable {
@@ -73,6 +74,11 @@ final class RunQueue implements Executor {
         return Thread.currentThread() == carrier.thread;
     }
 
+    /** Returns whether the queue has delayed the loop for {@link #MAX_LOOP_DELAY_NANOS}, and has not been empty since. */
+    boolean isCongested() {
+        return congested;
+    }
+
     boolean isEmpty() {
         return slices.isEmpty();
     }
@@ -84,6 +90,7 @@ final class RunQueue implements Executor {
         boolean hasProgressed = sliceCount != current.checkedSliceCount;
         current.checkedSliceCount = sliceCount;
         if (slices.isEmpty()) {
+            congested = false;
             return hasProgressed;
         }
         long cpuNanos = THREADS.getThreadCpuTime(current.thread.threadId());
@@ -91,6 +98,7 @@ final class RunQueue implements Executor {
         if (lastLoopSlice instanceof LoopSlice queued
                 && nowNanos - queued.queuedNanos() > MAX_LOOP_DELAY_NANOS
                 && slices.remove(queued)) {
+            congested = true;
             current.createThread(queued).start();
         }
         if (sliceCount != current.delayingSlice) {

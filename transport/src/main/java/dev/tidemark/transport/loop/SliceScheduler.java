@@ -23,6 +23,8 @@ final class SliceScheduler implements Executor {
     SliceScheduler(RunQueue runQueue, Executor pool) {
         this.runQueue = runQueue;
         this.pool = pool;
+        // Drivers wait only a few seconds for the first response to a new connection.
+        remainingPooledCount = runQueue.isCongested() ? POOLED_SLICE_COUNT : 0;
     }
 
     @Override

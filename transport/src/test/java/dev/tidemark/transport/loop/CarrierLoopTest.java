@@ -97,6 +97,9 @@ class CarrierLoopTest {
             loop.submit(() -> {}).get();
             Thread.sleep(10);
             assertThat(loop.submit(startedCount::get).get()).isLessThan(sliceCount);
+            assertThat(startThread(startedCount::get).get())
+                    .as("slices before a new thread")
+                    .isLessThan(sliceCount);
         } finally {
             stopped.set(true);
         }
