@@ -22,6 +22,12 @@ import java.util.function.Consumer;
 final class JoinRightState {
     private static final int KEY_BYTES = 120;
 
+    /** {@link #KEY_BYTES} covers a key whose row has up to this size. */
+    private static final int NARROW_KEY_ROW_BYTES = 256;
+
+    /** Past this size of wide keys, an input with an index is looked up instead. */
+    private static final int MAX_WIDE_KEY_BYTES = 2 << 20;
+
     /** With few keys, look-ups would read the same rows again for every batch, however many those are. */
     private static final int MIN_LOOKUP_KEY_COUNT = 4 * Cursors.BATCH_SIZE;
 
@@ -57,6 +63,7 @@ final class JoinRightState {
     private Operator operator;
     private RowIndex index;
     private Set<Bytes> loadedKeys = new HashSet<>();
+    private long wideKeyBytes;
     private boolean loadedAll;
 
     /** The timestamp of the rows in {@link #index}, for an input that can only be looked up whole. */
@@ -94,7 +101,12 @@ final class JoinRightState {
             case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
             case LOAD_KEYS -> {
                 List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
-                operatorExecution.reserveBytes((long) KEY_BYTES * keys.size());
+                long extraBytes = 0;
+                for (Row key : keys) {
+                    extraBytes += Math.max(0, key.estimateHeapBytes() - NARROW_KEY_ROW_BYTES);
+                }
+                wideKeyBytes += extraBytes;
+                operatorExecution.reserveBytes((long) KEY_BYTES * keys.size() + extraBytes);
                 yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp), index, false);
             }
         };
@@ -154,9 +166,10 @@ final class JoinRightState {
         }
         return supportsLookups()
                 ? loadedKeys.size() > limits.maxJoinKeyCount()
+                        || wideKeyBytes > MAX_WIDE_KEY_BYTES
                         || (index.getEntryCount() > limits.maxJoinRowCount()
                                 && loadedKeys.size() > MIN_LOOKUP_KEY_COUNT)
-                : loadedKeys.size() > limits.maxJoinRowCount();
+                : loadedKeys.size() > limits.maxJoinRowCount() || wideKeyBytes > limits.maxStatementBytes() / 4;
     }
 
     private boolean supportsLookups() {

@@ -9,6 +9,9 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.ints.IntOpenCustomHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions that apply ON CONFLICT to one proposed row after the other. */
 public final class KeyConflicts {
@@ -50,17 +54,61 @@ public final class KeyConflicts {
         if (!(arguments.get(0) instanceof Row rows) || !(arguments.get(1) instanceof Row keys)) {
             return Collections.emptyIterator();
         }
-        Set<Bytes> insertedKeys = new HashSet<>();
+        @Nullable Object[] proposedRows = rows.getValues();
+        List<InsertedKeys> constraints = IntStream.range(0, keys.getWidth())
+                .mapToObj(index -> new InsertedKeys(proposedRows, listKeyColumns(keys, index)))
+                .toList();
         List<Row> inserted = new ArrayList<>();
-        for (Object element : rows.getValues()) {
-            Row row = (Row) Objects.requireNonNull(element);
-            List<Bytes> rowKeys = encodeRowKeys(row, keys);
-            if (rowKeys.stream().noneMatch(insertedKeys::contains)) {
-                insertedKeys.addAll(rowKeys);
-                inserted.add(row);
+        IntStream.range(0, proposedRows.length).forEach(rowIndex -> {
+            if (constraints.stream().noneMatch(constraint -> constraint.hasKeyOfRow(rowIndex))) {
+                constraints.forEach(constraint -> constraint.addKeyOfRow(rowIndex));
+                inserted.add((Row) Objects.requireNonNull(proposedRows[rowIndex]));
+            }
+        });
+        return inserted.iterator();
+    }
+
+    /** The keys of one constraint. It stores row numbers, because encoded keys would take several times the memory that the rows count. */
+    private static final class InsertedKeys implements IntHash.Strategy {
+        private final @Nullable Object[] rows;
+        private final List<Integer> columns;
+
+        /** They start at 1, because the set compares each element with 0, which marks its empty slots. */
+        private final IntSet rowNumbers;
+
+        InsertedKeys(@Nullable Object[] rows, List<Integer> columns) {
+            this.rows = rows;
+            this.columns = columns;
+            rowNumbers = new IntOpenCustomHashSet(rows.length, this);
+        }
+
+        boolean hasKeyOfRow(int rowIndex) {
+            return rowNumbers.contains(rowIndex + 1);
+        }
+
+        void addKeyOfRow(int rowIndex) {
+            if (hasNoNull(getRow(rowIndex + 1), columns)) {
+                rowNumbers.add(rowIndex + 1);
             }
         }
-        return inserted.iterator();
+
+        @Override
+        public int hashCode(int rowNumber) {
+            return encodeKey(rowNumber).hashCode();
+        }
+
+        @Override
+        public boolean equals(int left, int right) {
+            return left == right || (left != 0 && right != 0 && encodeKey(left).equals(encodeKey(right)));
+        }
+
+        private Bytes encodeKey(int rowNumber) {
+            return KeyCodec.encodeColumns(getRow(rowNumber), columns);
+        }
+
+        private Row getRow(int rowNumber) {
+            return (Row) Objects.requireNonNull(rows[rowNumber - 1]);
+        }
     }
 
     static Iterator<Row> updateConflicts(Row arguments) {
@@ -95,14 +143,22 @@ public final class KeyConflicts {
     private static List<Bytes> encodeRowKeys(Row row, Row keys) {
         List<Bytes> encoded = new ArrayList<>();
         for (int index = 0; index < keys.getWidth(); index++) {
-            Row positions = (Row) Objects.requireNonNull(keys.get(index));
-            List<Integer> columns = IntStream.range(0, positions.getWidth())
-                    .mapToObj(offset -> (int) positions.getLong(offset))
-                    .toList();
-            if (columns.stream().allMatch(column -> row.get(column) != null)) {
+            List<Integer> columns = listKeyColumns(keys, index);
+            if (hasNoNull(row, columns)) {
                 encoded.add(KeyCodec.encode(Row.of((long) index, KeyCodec.encodeColumns(row, columns))));
             }
         }
         return encoded;
+    }
+
+    private static List<Integer> listKeyColumns(Row keys, int constraintIndex) {
+        Row positions = (Row) Objects.requireNonNull(keys.get(constraintIndex));
+        return IntStream.range(0, positions.getWidth())
+                .mapToObj(offset -> (int) positions.getLong(offset))
+                .toList();
+    }
+
+    private static boolean hasNoNull(Row row, List<Integer> columns) {
+        return columns.stream().allMatch(column -> row.get(column) != null);
     }
 }

@@ -148,6 +148,21 @@ class MemoryBoundsTest extends SingleNodeFixture {
         assertThat(readUsedMemoryBytes() - startBytes).isLessThan(5 << 20);
     }
 
+    /** The encoded keys of all constraints exceed the heap. The timeout only shortens the staging that follows. */
+    @Test
+    void skippingConflictsOfManyConstraintsStopsNoNode() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE codes (id int, body text, %s)"
+                        .formatted(IntStream.range(0, 30)
+                                .mapToObj("c%1$d int DEFAULT 0, UNIQUE (id, body, c%1$d)"::formatted)
+                                .collect(Collectors.joining(", "))));
+        String sql =
+                "INSERT INTO codes SELECT n, repeat('x', 2000) FROM generate_series(1, 15000) n ON CONFLICT DO NOTHING";
+        String outcome = executeForOutcome(connection, "SET statement_timeout = '10s'", sql);
+        assertNodeSurvived(outcome.startsWith("57014") ? executeForOutcome(connection, "SELECT 1") : outcome);
+    }
+
     /** A driver parses a text without a name before it prepares it, and both statements share one plan. */
     @Test
     void preparedStatementsCountTheirExpandedPlans() throws Exception {
