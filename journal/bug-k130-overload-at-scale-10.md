@@ -20,7 +20,31 @@ with 15,000 sessions on a heap of 1 GiB, and three nodes and the clients on four
 - An UPDATE sets its timeout first, so nearly all queue behind the 10,800 statements of idle clients, which have none. That queue advances by one unread result
   of 30 MB in 3 s. It also stood still for about 10 s at times, the timeout of a waiter with priority. Statements of disconnected clients stay in it.
 
-**Open.** We let small statements pass a waiter that needs the memory of a client that does not read. The queue moved sooner, but subscriptions took
+**First attempt.** We let small statements pass a waiter that needs the memory of a client that does not read. The queue moved sooner, but subscriptions took
 the room, and no more UPDATEs completed to speak of, so the change was dropped.
 
-**Test.** `KnownMemoryIssuesTest.smallQueryDoesNotWaitForEachQueuedClientThatDoesNotRead`, expected to fail. Only `OverloadTest` at scale 10 shows the failed logins.
+**Fixes,** by the fixer of memory, a model.
+
+| Cause | Change |
+|---|---|
+| Every statement waited behind each large one | Four statements of up to a 32nd of the pool pass at a time, in the share of small work. Scans and streams do not, which the first attempt lacked |
+| The waiter with priority needed the input of sessions behind it | K232 |
+| A session that waits for a permit takes about 14 KiB, and counted 8 | It counts 14 |
+| With up to four processors ZGC has one thread for each generation, also while all allocations stall | Such a node allows one for each processor |
+| A login waited for every runnable session, and its 5 s included the gateway's own stalls | Its first slices pass a congested run queue, and its timeout counts ticks of its own scheduler |
+
+One run each, on five cores of a shared machine:
+
+| Code | Result | Longest allocation stall | Queue for permits | UPDATEs |
+|---|---|---|---|---|
+| Before | Passed; node 1 lost the leadership | 1.9 s | 10,000 still waited after 5 minutes | 19 |
+| With the first two changes | Stopped by hand | 2.2 s | Empty after about 3 minutes | |
+| With all, beside builds on the same cores | Passed | 1.1 s | Empty within 3 minutes | 67 |
+
+No login failed in the completed runs, so they do not show that the last change is needed, and they are too few for a rate of failures.
+
+**Open.** Most UPDATEs still reach their timeout of 120 s, behind 10,000 earlier INSERTs that these cores run at about 80 a second. Scans and statements of more
+than a 32nd of the pool still wait 3 s for each queued client that does not read. The heap is still nearly full for 20 s.
+
+**Tests.** `MemoryBoundsTest.smallQueryDoesNotWaitForEachQueuedClientThatDoesNotRead`; `MemoryPoolTest.moderateWorkPassesALargeWaiterWithoutDelayingIt`;
+`CarrierLoopTest`. `KnownMemoryIssuesTest.largeQueryDoesNotWaitForEachQueuedClientThatDoesNotRead` is expected to fail.

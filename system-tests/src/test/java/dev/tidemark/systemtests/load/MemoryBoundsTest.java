@@ -199,23 +199,9 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
     }
 
-    /** Only a few of the large results fit at once, and each holds its memory for 3 s. */
     @Test
     void smallQueryDoesNotWaitForEachQueuedClientThatDoesNotRead() throws Exception {
-        List<WireClient> stalledClients = new ArrayList<>();
-        try {
-            executeAll(connection, "SET statement_timeout = '4s'");
-            while (stalledClients.size() < 40) {
-                stalledClients.add(WireClient.connect(cluster.getSqlPort(1))
-                        .addMessage('Q', "SELECT repeat('x', 30000000)")
-                        .send());
-            }
-            await().atMost(Duration.ofMinutes(1)).until(() -> readUsedMemoryBytes() >= 50 << 20);
-            assertThat(executeForOutcome(connection, "SELECT repeat('y', 1000000)"))
-                    .isEqualTo(SUCCESS);
-        } finally {
-            stalledClients.forEach(WireClient::close);
-        }
+        assertThat(executeBehindStalledClients("SELECT repeat('y', 1000000)")).isEqualTo(SUCCESS);
     }
 
     /** There are more readers than permits for large results, so the later ones need those of idle sessions. */

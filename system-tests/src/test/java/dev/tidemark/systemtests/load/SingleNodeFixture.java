@@ -1,8 +1,10 @@
 package dev.tidemark.systemtests.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -102,6 +104,23 @@ abstract class SingleNodeFixture {
                 assertNodeSurvived(outcome);
             }
             return outcomes;
+        }
+    }
+
+    /** Only a few of the large results fit at once, and each holds its memory for 3 s. */
+    String executeBehindStalledClients(String query) throws SQLException {
+        List<WireClient> stalledClients = new ArrayList<>();
+        try {
+            Queries.executeAll(connection, "SET statement_timeout = '4s'");
+            while (stalledClients.size() < 40) {
+                stalledClients.add(WireClient.connect(cluster.getSqlPort(1))
+                        .addMessage('Q', "SELECT repeat('x', 30000000)")
+                        .send());
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> readUsedMemoryBytes() >= 50 << 20);
+            return executeForOutcome(connection, query);
+        } finally {
+            stalledClients.forEach(WireClient::close);
         }
     }
 
