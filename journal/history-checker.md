@@ -139,10 +139,27 @@ One node, no faults, commit 6028c0f, one run each:
 
 | Report | Cause | Change |
 |---|---|---|
-| A 42703 did not hold at the reported `tidemark.commit_timestamp` | The manual promises that timestamp for errors that depend on rows. We did not trace the run | The error must hold at some instant of the request |
+| A 42703 did not hold at the reported `tidemark.commit_timestamp` | The manual promises that timestamp for errors that depend on rows. It was [a real bug](bug-k241-stale-planning-error.md) | Loosened at first, and strict again since 0.4.0 |
 | An aborted transaction set a column to NULL that was NOT NULL in its snapshot | DROP NOT NULL had committed meanwhile. Rows come from the snapshot, and constraints from the latest catalog | The check of aborted transactions ends at their first write to that table |
 | TM001 for a RETURNING column that was dropped, and for rows that a savepoint undid | The answer is true, and O4 provides for it | Accepted for those statements only |
 | 22023 from SUBSCRIBE | The checker's UP TO was before the start | Retried |
 
 On 4 cores, three nodes and the generator check only about 150 statements/s, and the JIT compiler takes about 30% of a node's CPU. The rate of
 sweeps now falls with `--rate`, which took a run of 60 s from 3,900 statements, before a false alarm stopped it, to 8,200.
+
+## Extending it to the bugs of release 0.3.0
+
+One run each, on one node unless the row says otherwise:
+
+| Part | Build | Result |
+|---|---|---|
+| `interruption` | 0.3.0 | The node stopped on an invalid stage, after 11 such transactions |
+| `view_predicate` | 0.3.0 | `read_result` after 1,019 statements |
+| `ddl_in_transaction` | 0.3.0 | `partial_pipeline` after 6,793 statements |
+| `starvation` | 0.4.0 without reservations | A sweep got no answer in three attempts. The same run with reservations verified |
+| `placement_overlap`, three nodes | 0.3.0 | Verified: it did not find K4, and has not been seen to fail |
+
+One session owns the table of the large transactions, because they would never commit under contention. The replay omits the statements that were interrupted.
+
+`starvation` also fired on 0.4.0 before the leases of K58, for a sweep that stores a joined value, when three nodes saturated three cores.
+The large transactions led to [K242](bug-k242-cancellation-fails-next-statement.md) and [K243](bug-k243-timeout-fails-later-statement.md).

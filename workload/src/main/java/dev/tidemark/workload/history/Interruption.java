@@ -21,6 +21,10 @@ record Interruption(boolean isCancelRequest, int delayMillis) {
                 : null;
     }
 
+    static boolean hasTimeout(Sql statement) {
+        return parseComment(statement) instanceof Interruption interruption && !interruption.isCancelRequest();
+    }
+
     static boolean isInterrupted(ClientResult result) {
         return SQL_STATES.contains(Statements.getEnding(result));
     }

@@ -192,15 +192,15 @@ final class SubmissionSender {
 
     /** The timeout of {@code statement} stays set until the rollback, which can exceed it too. */
     private void rollBackStatement(Sql statement) throws SQLException {
-        boolean hasTimeout = Interruption.parseComment(statement) instanceof Interruption interruption
-                && !interruption.isCancelRequest();
         Backoff backoff = new Backoff(socketTimeout);
         while (true) {
             try {
                 executePipeline(Sql.of("ROLLBACK TO SAVEPOINT recovery"));
                 return;
             } catch (SQLException e) {
-                if (!hasTimeout || !"57014".equals(e.getSQLState()) || !backoff.awaitNextAttempt()) {
+                if (!Interruption.hasTimeout(statement)
+                        || !"57014".equals(e.getSQLState())
+                        || !backoff.awaitNextAttempt()) {
                     throw e;
                 }
             }
