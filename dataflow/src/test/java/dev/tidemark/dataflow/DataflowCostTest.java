@@ -9,11 +9,13 @@ import static dev.tidemark.dataflow.TestPlans.createConstant;
 import static dev.tidemark.dataflow.TestPlans.createJoin;
 import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
@@ -274,6 +276,32 @@ class DataflowCostTest {
                             Row.of(5L, 5L, 5L, 5L, 5L, 2L, 5L, 5L), -1L,
                             Row.of(19_000L, 19_000L, 2L, 19_000L, 5L, 0L, 0L, 19_000L), 1L));
             assertThat(database.getReturnedRowCount() - rowCountBefore).isEqualTo(3);
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void topRowsPastTheMemoryLimitFailWith53200() {
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                SPILL_LIMIT_BYTES,
+                1000,
+                1000,
+                8,
+                1,
+                1 << 18));
+        Plan plan = new Plan.TopK(
+                createScan(UNINDEXED),
+                List.of(),
+                List.of(new SortKey(3, true, true)),
+                createConstant((long) ROW_COUNT),
+                null);
+        try (Dataflow dataflow =
+                DataflowPlan.compile(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+            assertThatThrownBy(() -> dataflow.hydrate(database.getTimestamp()).drain(_ -> {}))
+                    .isInstanceOfSatisfying(
+                            SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.OUT_OF_MEMORY));
         }
         assertThat(pool.getUsedBytes()).isZero();
     }
