@@ -11,6 +11,3 @@ total length. The encoders of results measured a row, and a chunk of rows, by it
 `OutputExpansion` adds padding and zeros to the size of a result row.
 
 **Tests.** `LargeValuesTest.functionsCountPaddingAsTheyExpandIt`, `outputCountsPaddingBeforeItExpandsIt` and `resultOfManyPaddedRowsStreams`.
-
-**Open (K264).** `Casts.mapElements` has the same mistake: a cast of `numeric[]` to `text[]`, or of `char(n)[]` to `json[]`, counts nothing until it has converted
-all elements. `LargeValuesTest.arrayCastCountsPaddingAsItExpandsIt` shows it.

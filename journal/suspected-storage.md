@@ -15,7 +15,8 @@ any code of that thread, including an update of state that other partitions shar
 | Suspicion | Result |
 |---|---|
 | Another cluster's `worker` directory | Refused with its `log-id`. Without it: [K263](bug-k263-foreign-worker-directory-without-log-id.md), with no wrong read |
-| A node with a reused id commits SQL | Reproduced if it starts before the id is registered, and reported as a bug of its own |
-| A replica reports `serving` at a stale checkpoint | Nothing found |
-| Damaged files, also at the source of a copy | Nothing found |
-| A drain whose replacement dies | Nothing found |
+| A node with a reused id commits SQL | Reproduced if it starts before the id is registered: [K253](bug-k253-duplicate-id-before-registration.md) |
+| A replica reports `serving` at a stale checkpoint | Not reproduced with two replicas: an old directory with its peer down, the same with the log down, and a pause of 25 s |
+| Damaged files, also at the source of a copy | Not reproduced in 47 cases under load. A damaged block index recovers on a running and on a stopped node, and a source is told of its corrupt block |
+| A drain whose replacement dies | Not reproduced. The drained voter stays, also after a further kill and a full restart |
+| `cluster stop` without a pid file, and `wait-for-node` for a killed node | Not reproduced in two runs each |

@@ -16,10 +16,10 @@ import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TimeZones;
 import dev.tidemark.sql.value.TypeModifiers;
 import dev.tidemark.sql.value.ValueFormats;
+import dev.tidemark.sql.value.ValueMeter;
 import dev.tidemark.sql.value.ZoneAbbreviations;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +45,8 @@ public final class Casts {
             (value, _) -> value instanceof PaddedText padded ? padded.text() : value;
 
     private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
+
+    private static final int RESERVATION_STEP_BYTES = 1 << 20;
 
     private Casts() {}
 
@@ -265,8 +267,20 @@ public final class Casts {
     }
 
     private static Converter mapElements(Converter converter) {
-        return (array, zone) -> Row.of(Arrays.stream(((Row) array).getValues())
-                .map(element -> element == null ? null : converter.convertValue(element, zone))
-                .toArray());
+        return (array, zone) -> {
+            @Nullable Object[] elements = ((Row) array).getValues();
+            @Nullable Object[] results = new Object[elements.length];
+            long sizeBytes = 0;
+            for (int index = 0; index < elements.length; index++) {
+                Object element = elements[index];
+                results[index] = element == null ? null : converter.convertValue(element, zone);
+                long previousBytes = sizeBytes;
+                sizeBytes += Row.estimateValueBytes(results[index]);
+                if (sizeBytes / RESERVATION_STEP_BYTES > previousBytes / RESERVATION_STEP_BYTES) {
+                    ValueMeter.reserveBytes(sizeBytes);
+                }
+            }
+            return Row.of(results);
+        };
     }
 }

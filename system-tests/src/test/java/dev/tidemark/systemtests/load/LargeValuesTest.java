@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.load;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -60,7 +59,7 @@ class LargeValuesTest extends SingleNodeFixture {
     @Test
     void arrayCastCountsPaddingAsItExpandsIt() throws Exception {
         String outcome = executeForOutcome(connection, "SELECT cardinality(x::json[]) FROM " + PADDED_ARRAY);
-        expectFailure("K264", () -> assertNodeSurvived(outcome));
+        assertNodeSurvived(outcome);
     }
 
     @Test
