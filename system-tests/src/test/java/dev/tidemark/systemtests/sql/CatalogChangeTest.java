@@ -255,7 +255,7 @@ class CatalogChangeTest extends ThreeNodeFixture {
                 Statement statement = subscriber.createStatement()) {
             subscriber.setAutoCommit(false);
             statement.setFetchSize(1);
-            statement.setQueryTimeout(20);
+            subscriber.setNetworkTimeout(Runnable::run, 20_000);
             ResultSet rows = statement.executeQuery("SUBSCRIBE (" + query + ")");
             assertThat(rows.next()).isTrue();
             executeAll(migrator, changes.split(";"));
