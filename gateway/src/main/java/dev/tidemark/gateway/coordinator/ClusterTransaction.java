@@ -413,7 +413,6 @@ final class ClusterTransaction implements Transaction {
             fatalError = e.getError();
             if (writeIndexes.isEmpty()) {
                 Workspace replacement = current.createReplacement();
-                replacement.getLive().inheritStreamedReads(current.getLive());
                 closeWorkspace();
                 workspace = replacement;
                 undoStatements(replacement, 0);

@@ -214,7 +214,6 @@ final class RecordedOutcomes {
                 return new RoundResult(results, results.size(), timestamps, e.getError(), 0);
             }
             timestamps.add(outcome.timestamp());
-            state.markReplayed();
         }
         if (timestamps.isEmpty()) {
             throw createRefusal(outcomes).toException();

@@ -293,11 +293,6 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
-    public boolean hasReplayed() {
-        return replay != null || state.hasReplayed();
-    }
-
-    @Override
     public Progress getProgress() {
         return delegate.getProgress();
     }

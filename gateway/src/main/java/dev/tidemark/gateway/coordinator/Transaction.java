@@ -99,11 +99,6 @@ public interface Transaction extends AutoCloseable {
      */
     default void setUnorderedWrites(List<OutcomeSignature.UndoneWrite> writes) {}
 
-    /** Returns whether a recorded outcome has answered a write. */
-    default boolean hasReplayed() {
-        return false;
-    }
-
     /** Returns what the transaction is doing. Any thread may call this method. */
     Progress getProgress();
 

@@ -16,7 +16,6 @@ final class TransactionState {
     private final SentResults sentResults = new SentResults();
 
     private Cancellation cancellation = new Cancellation();
-    private boolean hasReplayed;
     private Catalog catalog;
     private boolean awaitsDdl;
     private @Nullable WritesBeforeDdl writesBeforeDdl;
@@ -47,14 +46,6 @@ final class TransactionState {
     /** Returns the limits of the transaction, whose memory context the owner of this state closes. */
     DataflowLimits getLimits() {
         return limits;
-    }
-
-    boolean hasReplayed() {
-        return hasReplayed;
-    }
-
-    void markReplayed() {
-        hasReplayed = true;
     }
 
     SentResults getSentResults() {

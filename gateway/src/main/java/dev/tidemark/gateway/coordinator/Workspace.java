@@ -205,9 +205,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
                 state,
                 new ClusterSnapshot(live.getTimestamp(), live.getCatalog(), latest.topology(), latest.outcomeHorizon()),
                 false);
-        ReadSet reads = collectStatementReads();
-        live.listStreamedReads().forEach(reads::add);
-        replacement.live.requireUnchanged(reads);
+        replacement.live.requireUnchanged(collectStatementReads());
+        replacement.live.inheritStreamedReads(live);
         replacement.dependencies = dependencies;
         for (int index = 0; index < statements.size(); index++) {
             if (live.getStatements().get(index).getPlan() instanceof ExecutablePlan plan) {

@@ -212,10 +212,6 @@ final class OpenTransaction {
         transaction.setUnorderedWrites(writes);
     }
 
-    boolean hasReplayed() {
-        return transaction.hasReplayed();
-    }
-
     CommitReport commit(List<Step> steps, TransactionId lastId) {
         throwIfFailed();
         steps.forEach(step -> recordAccess(step.statement()));

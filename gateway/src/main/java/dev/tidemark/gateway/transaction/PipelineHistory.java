@@ -13,7 +13,6 @@ final class PipelineHistory {
 
     private final List<Entry> entries = new ArrayList<>();
     private int statementCount;
-    private boolean hasReplay;
 
     /** The number of the first statement whose transaction has not ended. */
     private int firstOpenNumber = 1;
@@ -41,14 +40,6 @@ final class PipelineHistory {
 
     boolean hasCommit() {
         return !entries.isEmpty();
-    }
-
-    boolean hasReplay() {
-        return hasReplay;
-    }
-
-    void markReplayed() {
-        hasReplay = true;
     }
 
     /** Records the commit of the open statements up to {@code lastNumber}. */
@@ -80,7 +71,6 @@ final class PipelineHistory {
     void clear() {
         entries.clear();
         statementCount = 0;
-        hasReplay = false;
         firstOpenNumber = 1;
     }
 

@@ -210,9 +210,6 @@ final class StatementRunner {
                     abort ? this::allocateSessionTransactionId : createIdSupplier());
             endSessionTransactions(round.getError());
             commitEnded = !round.hasFailedStatement();
-            if (committing.hasReplayed()) {
-                history.markReplayed();
-            }
             if (ending == Ending.EXPLICIT_COMMIT && !commitEnded) {
                 // The block stays open, and the client may continue the request with ROLLBACK AND CHAIN.
                 recordUndoneBlock(committing);

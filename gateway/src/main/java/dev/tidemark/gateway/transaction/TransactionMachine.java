@@ -123,11 +123,6 @@ public final class TransactionMachine {
         return history.hasCommit();
     }
 
-    /** Returns whether a transaction of the current pipeline was answered from its recorded outcome. */
-    public boolean hasReplayedInPipeline() {
-        return history.hasReplay();
-    }
-
     public void beginStatement(StatementKind kind) {
         hasReadInBlock |= kind != StatementKind.SESSION && isInTransactionBlock();
         atomic |= kind != StatementKind.SESSION && settings.getValues().atomicMode();
