@@ -48,7 +48,6 @@ final class Handshake {
     private final MessageWriter writer;
     private final SessionActivity activity;
     private final Runnable interruptCheck;
-    private boolean isPgJdbc;
 
     Handshake(GatewayServices services, MessageReader reader, MessageWriter writer, SessionActivity activity) {
         this.services = services;
@@ -63,9 +62,6 @@ final class Handshake {
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         StartupPacket.Startup startup = readStartup();
         Map<String, String> parameters = startup.parameters();
-        isPgJdbc = "UTF8".equals(parameters.get("client_encoding"))
-                && "ISO".equals(parameters.get("DateStyle"))
-                && parameters.containsKey("TimeZone");
         if (isPgBouncer(parameters)) {
             activity.markPooled();
         }
@@ -94,11 +90,6 @@ final class Handshake {
         writer.writeAuthentication(Authentication.OK, "");
         writer.writeBackendKeyData(activity.getProcessId(), activity.getSecretKey());
         return settings;
-    }
-
-    /** Returns whether the startup packet had the parameters that pgJDBC always sends. PgBouncer does not forward them. */
-    boolean isPgJdbc() {
-        return isPgJdbc;
     }
 
     /** PgBouncer sends the database first and the user last. libpq, pgJDBC, asyncpg and node-postgres send the user before it. */

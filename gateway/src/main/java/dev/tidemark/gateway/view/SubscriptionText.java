@@ -1,14 +1,19 @@
 package dev.tidemark.gateway.view;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,16 +30,16 @@ final class SubscriptionText {
     /** The latest plan that means what the running one does. */
     private Plan plan;
 
-    private Catalog catalog;
+    private Map<RetiredNames.Name, Integer> meanings;
     private Map<Integer, Set<Integer>> namedColumns;
     private long checkedVersion;
 
     SubscriptionText(Subscription.Request request) {
         planner = request.planner();
         plan = request.plan();
-        catalog = request.catalog();
+        meanings = resolveNames(request.catalog(), request.namedColumns());
         namedColumns = request.namedColumns();
-        checkedVersion = catalog.version();
+        checkedVersion = request.catalog().version();
     }
 
     void checkMeaning(Catalog current) {
@@ -53,35 +58,40 @@ final class SubscriptionText {
             return;
         }
         Action.Subscribe action = (Action.Subscribe) planned.action();
+        // A new column that only a * in the result names changes none of the other columns.
+        boolean usesOtherColumns =
+                action.dependsOnColumnLists() && !planned.namedColumns().equals(namedColumns);
+        Map<RetiredNames.Name, Integer> currentMeanings = resolveNames(current, planned.namedColumns());
+        MapDifference<RetiredNames.Name, Integer> names = Maps.difference(meanings, currentMeanings);
         if (!planned.namedColumns().keySet().equals(namedColumns.keySet())
-                || (hasOtherNames(current, action.dependsOnColumnLists())
+                || !names.entriesDiffering().isEmpty()
+                || ((usesOtherColumns || !names.entriesOnlyOnLeft().isEmpty())
                         && !PlanTerms.haveSameTerms(plan, action.plan()))) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE, "DDL has changed what the text of the subscription's query means");
         }
         plan = action.plan();
         namedColumns = planned.namedColumns();
-        catalog = current;
+        meanings = currentMeanings;
     }
 
-    /** Without a change of names, the plans differ only in their use of indexes and in the columns of a {@code *} in the result. */
-    private boolean hasOtherNames(Catalog current, boolean includesAllColumns) {
-        return namedColumns.keySet().stream()
-                .anyMatch(id ->
-                        !listNames(catalog, id, includesAllColumns).equals(listNames(current, id, includesAllColumns)));
-    }
-
-    private List<Object> listNames(Catalog version, int relationId, boolean includesAllColumns) {
-        if (version.views().get(relationId) instanceof ViewDefinition view) {
-            return List.of(view.name(), view.columnNames());
-        }
-        TableDefinition table = version.getTable(relationId);
-        Set<Integer> positions = namedColumns.getOrDefault(relationId, Set.of());
-        return List.of(
-                table.name(),
-                IntStream.range(0, table.columns().size())
-                        .filter(position -> includesAllColumns || positions.contains(position))
-                        .mapToObj(position -> table.columns().get(position).name())
-                        .toList());
+    /** Returns the id of each named relation, and the position of each named column. */
+    private static Map<RetiredNames.Name, Integer> resolveNames(
+            Catalog catalog, Map<Integer, Set<Integer>> namedColumns) {
+        Map<RetiredNames.Name, Integer> meanings = new HashMap<>();
+        namedColumns.forEach((id, positions) -> {
+            ViewDefinition view = catalog.views().get(id);
+            meanings.put(
+                    new RetiredNames.Name(
+                            0, view != null ? view.name() : catalog.getTable(id).name()),
+                    id);
+            List<String> columnNames = view != null
+                    ? view.columnNames()
+                    : Lists.transform(catalog.getTable(id).columns(), ColumnDefinition::name);
+            IntStream.range(0, columnNames.size())
+                    .filter(position -> view != null || positions.contains(position))
+                    .forEach(position -> meanings.put(new RetiredNames.Name(id, columnNames.get(position)), position));
+        });
+        return meanings;
     }
 }

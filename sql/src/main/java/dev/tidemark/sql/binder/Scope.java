@@ -176,13 +176,13 @@ final class Scope {
         return !findOwnFields(null, name).isEmpty();
     }
 
-    /** Returns whether several query levels have a column that the unqualified {@code name} can stand for. */
+    /** Returns whether a column called {@code name} hides a column of an outer query level, or a relation. */
     boolean hasShadowedColumn(String name) {
         int levelCount = 0;
         for (Scope scope = this; scope != null; scope = scope.parent) {
             levelCount += scope.hasOwnColumn(name) ? 1 : 0;
         }
-        return levelCount > 1;
+        return levelCount > 1 || (levelCount == 1 && findRelation(name) != null);
     }
 
     Field resolveField(ExpressionNode.ColumnReference reference) {

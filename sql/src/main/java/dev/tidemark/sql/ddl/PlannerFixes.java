@@ -25,6 +25,9 @@ final class PlannerFixes {
     private static final Pattern REGEX_CALL = Pattern.compile(
             "(?i)\\b(substring|regexp_(?:match|replace|count|substr|split_to_array))\"?\\s*\\((?:\\w*\\(|\\s)*+(e?['$])?");
 
+    private static final Pattern FLOAT_LITERAL = Pattern.compile(
+            "(?i)(\\b\\d[\\d.e]*|')[\\s)]*(::|as\\s)\\s*(float|real|double)|(float.|real|precision)\\s*['(]");
+
     private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'");
 
     /** A pattern without these has no group, alternative or lazy quantifier. A backslash may stand for one of them. */
@@ -53,6 +56,8 @@ final class PlannerFixes {
                 || hasExpression(node -> node instanceof Expression.Call call && Casts.isImplicitCast(call));
         return hasName("collate|char|character|bpchar|age|make_interval|row")
                 || hasType(TypeKind.NAME)
+                || (hasName("jsonb?_build_object")
+                        && FLOAT_LITERAL.matcher(view.queryText()).find())
                 || CAST_TO_NAME.matcher(view.queryText()).find()
                 || REGEX_CALL.matcher(view.queryText()).results().anyMatch(this::mayBeFolded)
                 || (hasName("using|natural") && convertsValues)

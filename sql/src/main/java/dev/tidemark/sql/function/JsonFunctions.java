@@ -224,7 +224,10 @@ final class JsonFunctions {
             throw ValueErrors.createInvalidArgument(
                     "argument " + (index + 1) + ": key must be a scalar that is not null");
         }
-        return key;
+        // A JSON number has no exponent, but a key keeps the text of its value.
+        return arguments.getNullable(index) instanceof Double number
+                ? ValueFormats.formatText(number, arguments.getType(index), arguments.getZone())
+                : key;
     }
 
     /** Returns {@code json} as a value of {@code type}, one of {@link #TYPES}. */

@@ -1,10 +1,12 @@
 package dev.tidemark.systemtests.sql;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
@@ -233,6 +235,9 @@ class CatalogChangeTest extends ThreeNodeFixture {
             SELECT * FROM routes NATURAL JOIN trucks | ALTER TABLE trucks ADD dock int, ADD x int | true
             SELECT id FROM routes WHERE EXISTS (SELECT FROM trucks WHERE dock > 0) | ALTER TABLE trucks ADD dock int | true
             SELECT count(*) FROM (SELECT DISTINCT * FROM routes) r | ALTER TABLE routes ADD x int | true
+            SELECT count(*) FILTER (WHERE dock > 0), count(*) FILTER (WHERE lane > 0) FROM routes | ALTER TABLE routes RENAME dock TO x; ALTER TABLE routes RENAME lane TO dock; ALTER TABLE routes RENAME x TO lane | true
+            SELECT count(z) FROM routes z | ALTER TABLE routes ADD z int | true
+            SELECT (SELECT id FROM trucks WHERE id = r.id ORDER BY id LIMIT 1) FROM routes r | ALTER TABLE trucks ADD x int | false
             SELECT dock FROM routes | ALTER TABLE routes RENAME dock TO x | false
             SELECT * FROM routes JOIN trucks USING (id) WHERE routes.dock > 0 | ALTER TABLE routes ADD x int; ALTER TABLE trucks ADD dock int | false
             SELECT id FROM routes WHERE EXISTS (SELECT * FROM trucks WHERE dock > 0) | ALTER TABLE trucks ADD x int; ALTER TABLE routes ADD x int | false
@@ -266,6 +271,17 @@ class CatalogChangeTest extends ThreeNodeFixture {
                 assertThat(rows.next()).isTrue();
             }
         }
+    }
+
+    @Test
+    void subscriptionToAWindowOverAllColumnsOutlastsAnAddedColumn() throws Exception {
+        expectFailure(
+                "K255",
+                () -> assertThatCode(() -> subscriptionEndsOnlyIfItsTextGetsAnotherMeaning(
+                                "SELECT id, n FROM (SELECT *, row_number() OVER (ORDER BY dock) AS n FROM routes) r",
+                                "ALTER TABLE routes ADD x int",
+                                false))
+                        .doesNotThrowAnyException());
     }
 
     private void assertFails(String sql, String sqlState) {

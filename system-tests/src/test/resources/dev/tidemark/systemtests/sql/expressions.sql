@@ -170,3 +170,4 @@ CREATE TABLE labels (code text CHECK ((regexp_match(code, '^(?:(a)|b)+$'))[1] = 
 INSERT INTO labels VALUES ('ba')
 SELECT k, sum(x)::text, sum(x::float8)::text, avg(x)::text FROM (VALUES (1, '-0'::real), (1, NULL), (1, '-0'), (2, '-0'), (2, 0)) v (k, x) GROUP BY k
 SELECT k, (sum(x) OVER (ORDER BY k))::text FROM (VALUES (1, '-0'::float8), (2, 0)) v (k, x)
+SELECT jsonb_build_object(1e30::float8, 1, 1e-7::real, 2, 'NaN'::float8, 3)::text
