@@ -12,7 +12,7 @@ joins rows which the writers update.
 only with the rows between its old and new thresholds, which `OperandIndex` keeps sorted in a spillable store. This covers either input of an inner
 join and the right input of the other kinds, in writes only.
 
-**What remained.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
+**What remains.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
 a further join, still joins all matches again. Only a reservation of several seconds, in effect a table lock, would commit it. It now gets 40001
 after 12 consecutive catch-ups of over 500 ms. An independent tester, a model, noted that this limit also
 failed sweeps that converge slowly, so the count restarts whenever they have become 10% shorter.
@@ -22,17 +22,14 @@ cores of a shared machine, took 2.4 to 13.5 s and one reservation each, which de
 took 46 to 220 ms in eight runs, and 827 ms in one.
 
 **Test.** `JoinCatchUpCostTest`, `DataflowPropertyTest.joinsWithChangingThresholdsEqualRecomputation`, `ReservationPolicyTest` and
-`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`.
+`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`. Its `deleteWithFunctionOfBothJoinedRowsCommitsBesideWriters` shows what
+remains, and is expected to fail.
 
-## Second fix: leases of the joined rows
+**Failed attempt.** Commit b4b1953b let such a sweep lease the joined rows that others had updated, by primary key, until it committed. Three sweeps of
+300,000 rows then committed beside 60 writers in 3.7 to 32 s, and those writers waited for 1.3 to 3.5 s. It was reverted, because an independent tester, a model, showed that:
 
-No catch-up can be cheap for a sweep that stores the changing value, because every one of its changes changes. A join now reports the input whose
-changes it has multiplied (`FanOutMeter`). If that catch-up was too slow for a reservation, `JoinedRowLease` lists the primary keys of the rows
-below that input that were updated since, and `RowLeases` answers their writers with a mismatch until the sweep commits. The commit is validated as
-before, so no result depends on a lease.
+- 1,300 waiting writers held all of their gateway's 1,024 permits, and delayed the writes of an unrelated table by up to 10.9 s.
+- A sweep whose joined aggregate inserts change too delayed point updates by up to 11.7 s, and still did not commit.
+- CREATE TABLE AS with a join delayed writers by up to 9.3 s.
 
-**Rejected.** A longer reservation would cover the swept table too. Queueing the writers in the sequencer would exceed the timeout of their calls, and delay their cancellation.
-
-**Cost.** The writers of the leased rows wait for one slow catch-up, and keep their gateway's slots meanwhile.
-
-**Test.** `RowLeasesTest`, `JoinedRowLeaseTest` and `ContendedWriteProgressTest.sweepOfUpdatedJoinedRowsCommitsBesideWriters`.
+Another attempt must release the permit of a waiting writer, and take no lease for DDL or for an input that inserts change.

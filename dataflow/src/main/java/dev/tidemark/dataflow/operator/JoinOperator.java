@@ -94,19 +94,16 @@ final class JoinOperator implements Operator {
 
     @Override
     public UpdateCursor advance(long afterTimestamp, long timestamp) {
-        FanOutMeter leftMeter = new FanOutMeter(node.plan().left(), execution.getEnvironment());
-        FanOutMeter rightMeter = new FanOutMeter(node.plan().right(), execution.getEnvironment());
         ChangeSlices slices = new ChangeSlices(
                 execution.sortUpdates(
-                        rightMeter.countChanges(right.openChanges(afterTimestamp, timestamp)),
+                        right.openChanges(afterTimestamp, timestamp),
                         matcher.getRightKeys().columns()),
                 afterTimestamp,
                 timestamp);
-        UpdateCursor leftChanges = leftMeter.countChanges(left.advance(afterTimestamp, timestamp));
+        UpdateCursor leftChanges = left.advance(afterTimestamp, timestamp);
         return Cursors.concatenate(List.of(
-                rightMeter.countOutput(Cursors.flatten(slices::pollOutput, slices::close)),
-                leftMeter.countOutput(Cursors.defer(
-                        leftChanges, () -> joinLeftChanges(Cursors.iterateUpdates(leftChanges), timestamp)))));
+                Cursors.flatten(slices::pollOutput, slices::close),
+                Cursors.defer(leftChanges, () -> joinLeftChanges(Cursors.iterateUpdates(leftChanges), timestamp))));
     }
 
     private UpdateCursor joinLeftChanges(PeekingIterator<Update> changes, long timestamp) {

@@ -40,7 +40,6 @@ final class CommitRound {
     private final List<Boundary> boundaries;
     private final RecordedOutcomes outcomes;
     private final ReservationPolicy reservations;
-    private final JoinedRowLease lease;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
@@ -61,9 +60,7 @@ final class CommitRound {
         outcomes = new RecordedOutcomes(
                 services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
-        long ownerId = services.platform().generateRandom();
-        reservations = new ReservationPolicy(ownerId);
-        lease = new JoinedRowLease(services, state, workspace, ownerId);
+        reservations = new ReservationPolicy(services.platform().generateRandom());
         catchUpStartNanos = services.platform().getNanos();
     }
 
@@ -74,7 +71,7 @@ final class CommitRound {
      */
     RoundResult run() {
         long catalogVersion = live.getCatalog().version();
-        try (lease) {
+        try {
             return evaluateAndCommit();
         } catch (SqlException e) {
             // A worker can apply the DROP of a table that the DDL step uses before this gateway has that catalog.
@@ -241,9 +238,7 @@ final class CommitRound {
         }
         services.snapshots()
                 .observeCommit(mismatch.timestamp(), live.getCatalog().version());
-        if (tryLeaseJoinedRows(mismatch, services.platform().getNanos() - catchUpStartNanos - callNanos)) {
-            catchUpToLatestSnapshot();
-        } else if (mismatch.retryDelayMicros() == 0) {
+        if (mismatch.retryDelayMicros() == 0) {
             catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
@@ -251,12 +246,6 @@ final class CommitRound {
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             catchUpToLatestSnapshot();
         }
-    }
-
-    private boolean tryLeaseJoinedRows(SequencerResponse.Mismatch mismatch, long catchUpNanos) {
-        return !ReservationPolicy.fitsReservation(catchUpNanos)
-                && !workspace.getFanOutTableIds().isEmpty()
-                && lease.tryExtend(workspace.getFanOutTableIds(), mismatch.timestamp(), catchUpNanos);
     }
 
     private void catchUpToLatestSnapshot() {

@@ -4,7 +4,6 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
-import dev.tidemark.commit.change.PlanFootprint;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -28,7 +27,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -36,8 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -64,8 +60,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final Queue<TableUpdate> queuedUpdates = new ArrayDeque<>(0);
     /** The tables of all those updates, including the ones of removed statements, which cancel each other. */
     private final IntSet stagedTableIds = new IntArraySet();
-
-    private final Set<Integer> fanOutTableIds = new TreeSet<>();
 
     private CatalogDependencies dependencies = new CatalogDependencies();
 
@@ -241,20 +235,10 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Catches up to {@code timestamp}, at which the catalog is unchanged. */
     void moveTo(long timestamp) {
         if (timestamp > live.getTimestamp()) {
-            fanOutTableIds.clear();
+
             live.advanceTimestamp(timestamp);
             hold.moveTo(timestamp);
         }
-    }
-
-    @Override
-    public void reportFanOut(Plan joinInput) {
-        fanOutTableIds.addAll(PlanFootprint.findTableIds(live.getCatalog(), joinInput));
-    }
-
-    /** Returns the tables below the inputs whose changes a join has multiplied in the last catch-up. */
-    Set<Integer> getFanOutTableIds() {
-        return fanOutTableIds;
     }
 
     /** Returns whether a statement that has not been evaluated has streamed input. */
