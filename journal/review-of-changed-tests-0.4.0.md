@@ -37,4 +37,23 @@ any DDL on the table excused any constraint, the write's own result was not chec
 | `LogFaultTest` | Unchanged. It records the replica, term, phase and time of each acknowledgment. |
 | `RollingRestartTest` | It still repeated itself. It now runs one load, which lasts until every node has restarted. |
 
-Nobody else has reviewed these replacements.
+## Third review
+
+By the reviewer of changed tests, a model that wrote none of these changes. It covers 3f53670b to e8fde5fb, and so the replacements above.
+
+| Check | Verdict |
+|---|---|
+| History checker, aborted transactions and 42703 | Stricter. `mayAffect` only skips states that could explain a result, so it hides no violation. |
+| History checker, interrupted statements | New, and only in the new transactions. The replay omits such a statement, so any effect of it is a violation. |
+| History checker, 57014 (e9e3b929) | **Weaker**, as the expected failure of [K243](bug-k243-timeout-fails-later-statement.md): after a statement with a timeout, a 57014 that ends the transaction is only logged, however often it occurs. Only the new transactions have timeouts. |
+| History workload | It only gains statements and faults. CI's duration, rate, seed and faults are unchanged, although the seed now draws other statements. |
+| `RollingRestartTest` | Stricter: no repetition, and the load covers every restart. |
+| `ReplicaBehaviorTest`, `InvalidChangeTest`, `OutcomeRetentionTest`, `HistoryCheckerTest`, `CommitScenarioTest` | Stricter. |
+| `MemoryPoolTest` | Follows a changed rule: beside a large idle transaction, another one is refused at 9 MiB instead of 1 MiB. It checks both sides of the new limit. |
+| `OverloadTest` | Unchanged. |
+| `ClusterControllerTest`, `LockHistoryTest`, `MemoryBoundsTest`, `CatalogChangeTest`, the fixtures | As strict. |
+| `DataflowCostTest` | Was weaker: the removed test of a large join key was the module's only check of 53200, and of the memory's release after it. `topRowsPastTheMemoryLimitFailWith53200` restores both. |
+| Removed expected failures | K18, K33, K82, K94, K130, K131, K148, K179, K193 and K264 each have an ordinary test of the same case. That of K58 is back unchanged, because its fix was reverted. |
+| Planted bugs | `outcome-id-leak` no longer applied, which aborted `bin/plant-bugs`; it is repaired. All patches apply, and the six changed ones are detected. The others were not run. |
+
+The reviewer wrote the two repairs (f3d08435), and nobody else has reviewed them.
