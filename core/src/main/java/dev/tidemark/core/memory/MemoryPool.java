@@ -333,7 +333,8 @@ public final class MemoryPool {
         void retainBytes(long heldBytes) {
             long ownBytes = roundToGranule(heldBytes);
             if (ownBytes > retainedBytes) {
-                long otherBytes = idleBytes.get() - retainedBytes;
+                // Stalled work is left out, because it ends once others wait for its memory.
+                long otherBytes = idleBytes.get() - stalledBytes.get() - retainedBytes;
                 long limitBytes = ownBytes > SMALL_BYTES ? getMaxIdleBytes() : overloadBytes;
                 long largestBytes = largeIdleClient.get() instanceof Client large ? large.retainedBytes : 0;
                 // One large transaction may exceed the limit, unless the others hold much.

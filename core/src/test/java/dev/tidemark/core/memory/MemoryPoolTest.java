@@ -70,6 +70,21 @@ class MemoryPoolTest {
     }
 
     @Test
+    void stalledWorkDoesNotTakeTheShareOfOpenTransactions() {
+        MemoryContext stalled = openContext(0);
+        stalled.addBytes(20 * MEBIBYTE);
+        stalled.runStalled(blocksWaiter -> {
+            assertThat(blocksWaiter.getAsBoolean()).isFalse();
+            MemoryContext first = openContext(0);
+            first.addBytes(9 * MEBIBYTE);
+            first.checkRetention();
+            MemoryContext second = openContext(0);
+            second.addBytes(9 * MEBIBYTE);
+            assertFails(SqlState.INSUFFICIENT_RESOURCES, second::checkRetention);
+        });
+    }
+
+    @Test
     void waiterThatCannotFitBesideIdleWorkDoesNotBlockTheQueue() {
         MemoryContext idle = openContext(0);
         idle.addBytes(40 * MEBIBYTE);

@@ -41,6 +41,7 @@ public final class SessionActivity {
     private final int secretKey;
     private final FrontendConnection connection;
     private final HashedWheelTimer timer;
+    private final Object timeoutLock = new Object();
     private final long startMicros = getNowMicros();
 
     private volatile String sessionId;
@@ -207,7 +208,18 @@ public final class SessionActivity {
     public void startStatementTimer(long timeoutMillis) {
         stopTimer();
         if (timeoutMillis > 0) {
-            timeout = timer.newTimeout(_ -> cancel(STATEMENT_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
+            synchronized (timeoutLock) {
+                timeout = timer.newTimeout(this::expireStatement, timeoutMillis, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    /** The timer's thread may get here after the statement has ended. */
+    private void expireStatement(Timeout expired) {
+        synchronized (timeoutLock) {
+            if (expired.equals(timeout)) {
+                cancel(STATEMENT_TIMEOUT);
+            }
         }
     }
 
@@ -222,7 +234,9 @@ public final class SessionActivity {
     public void stopTimer() {
         if (timeout != null) {
             timeout.cancel();
-            timeout = null;
+            synchronized (timeoutLock) {
+                timeout = null;
+            }
         }
     }
 
