@@ -11,3 +11,8 @@ difference was in a query before the block's first write. A later resubmission d
 True, and serializable: a transaction that writes takes effect at its commit timestamp. We added and dropped CHECK, NOT NULL and UNIQUE before and after an INSERT and an UPDATE
 in a savepoint (24 runs). Each transaction either committed with the result that the final constraint gives, or got 40001.
 The one false error is in [its own file](bug-write-older-than-unique-constraint.md), and the untraced 42703 is [K241](bug-k241-stale-planning-error.md).
+
+## `pg_sleep` in an atomic batch
+
+On a busy machine, `SELECT pg_sleep(20) FROM accounts` once returned its rows without sleeping. Not traced. The function sleeps only on its session's thread,
+so rows that the sequencer folds in would explain it.

@@ -428,7 +428,8 @@ final class ClusterTransaction implements Transaction {
             return new CommitReport(
                     List.of(), 0, List.of(), null, 0, state.getProgress().statistics());
         }
-        Workspace started = workspace == null || hasEvaluatedLastStatements ? workspace : openWorkspace();
+        Workspace started =
+                workspace == null || hasEvaluatedLastStatements || state.awaitsDdl() ? workspace : openWorkspace();
         if (validationError != null) {
             throw validationError.toException();
         }

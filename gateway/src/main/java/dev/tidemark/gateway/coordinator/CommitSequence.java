@@ -137,6 +137,14 @@ final class CommitSequence {
         List<Boundary> boundaries = listBoundaries(endIndex);
         try {
             return new CommitRound(services, state, workspace, boundaries, null).run();
+        } catch (Workspace.PlanChangedException e) {
+            // The conflicting DDL may be that of another submission of this request.
+            if (state.awaitsDdl()
+                    && new RecordedOutcomes(services, state, workspace, boundaries, null).replayAfterFailure()
+                            instanceof RoundResult recorded) {
+                return recorded;
+            }
+            throw e;
         } catch (SqlException e) {
             // The digest of a failed COPY would wait for data that the client may not send.
             RoundResult recorded = isSpecificToStatement(e) && !workspace.hasUnreadInput()

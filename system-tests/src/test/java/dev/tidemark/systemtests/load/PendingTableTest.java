@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -98,6 +99,27 @@ class PendingTableTest extends ThreeNodeFixture {
                         connection,
                         "SELECT count(*) FROM pg_class WHERE relname = 'copied' OR relname LIKE 'parcels_code%'"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void submissionIsReplayedIfAnotherCommitsDuringItsInsert() throws Exception {
+        for (int round = 1; round <= 10; round++) {
+            executeAll(connection, "DROP TABLE parcels", "CREATE TABLE parcels (id int PRIMARY KEY, code int)");
+            String setRequestId = "SET tidemark.request_id = '" + UUID.randomUUID() + "'";
+            List<Future<String>> outcomes = new ArrayList<>();
+            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                outcomes.add(
+                        submitStatements(
+                                nodeId,
+                                "SELECT pg_sleep(0.015 * " + round * (nodeId - 1) + ")",
+                                setRequestId,
+                                "INSERT INTO parcels SELECT n, n FROM generate_series(1, 20000) n; CREATE UNIQUE INDEX ON parcels (code)"));
+            }
+            for (Future<String> outcome : outcomes) {
+                assertThat(outcome.get()).isEqualTo(SUCCESS);
+            }
+            assertThat(readLong(connection, "SELECT count(*) FROM parcels")).isEqualTo(20_000);
+        }
     }
 
     private void assertSucceedsOnEveryNode(String... statements) throws Exception {
