@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Where the read of one partition continues. It holds only keys and rows, so it is valid on every replica that has the
  * keyspace.
  *
- * @param position the next key; for a descending scan, the exclusive upper bound of the remaining keys
+ * @param position the next key; for a descending scan, the exclusive upper bound of the remaining keys. Empty at the
+ *     start of a scan in either direction
  * @param rowCount for an ordered scan, the number of rows that it has returned from the current range
  * @param boundaryRow for an ordered scan, the row with which it reached its limit
  * @param indexRemainder present if the read of a snapshot started on an index
@@ -29,6 +30,12 @@ record PageToken(
     /** Returns the token that finds the rows of {@link #indexRemainder} in the table {@code tableId}. */
     PageToken moveToTable(int tableId) {
         return new PageToken(tableId, Bytes.EMPTY, 0, null, indexRemainder);
+    }
+
+    KeyRange getRemainingKeys(boolean isDescending) {
+        return isDescending && position.getLength() > 0
+                ? new KeyRange(KeyRange.ALL.lower(), position)
+                : new KeyRange(position, KeyRange.ALL.upper());
     }
 
     static @Nullable PageToken decode(Bytes encoded) {

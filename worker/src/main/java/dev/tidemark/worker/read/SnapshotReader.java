@@ -60,9 +60,7 @@ final class SnapshotReader {
     private @Nullable PageToken readRanges(@Nullable PageToken token, boolean isDescending, RangeReader reader) {
         KeyRange remainder = KeyRange.ALL;
         if (token != null) {
-            remainder = isDescending
-                    ? new KeyRange(remainder.lower(), token.position())
-                    : new KeyRange(token.position(), remainder.upper());
+            remainder = token.getRemainingKeys(isDescending);
             rangeRowCount = token.rowCount();
             boundaryRow = token.boundaryRow();
             indexRemainder = path.source() == table ? token.indexRemainder() : null;

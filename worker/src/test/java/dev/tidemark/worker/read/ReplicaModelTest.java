@@ -43,6 +43,8 @@ class ReplicaModelTest {
     private List<TestReplica> replicas;
     private boolean stagesDeletions;
     private int referenceCount;
+    private boolean losesIndexes;
+    private int lostIndexCount;
 
     @Property(tries = 8, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void readsMatchModel(@ForAll long seed) throws IOException {
@@ -61,6 +63,16 @@ class ReplicaModelTest {
         checkRandomHistory(seed, isWide);
 
         assertThat(referenceCount).isPositive();
+    }
+
+    /** The other properties lose an index only if its background build is late on one replica. */
+    @Property(tries = 2, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    void readsThatLoseTheirIndexMatchModel(@ForAll long seed, @ForAll boolean isWide) throws IOException {
+        losesIndexes = true;
+        lostIndexCount = 0;
+        checkRandomHistory(seed, isWide);
+
+        assertThat(lostIndexCount).isPositive();
     }
 
     /** Stages a DELETE that one replica has scanned at any retained timestamp. The other may lack the index of that scan. */
@@ -177,6 +189,9 @@ class ReplicaModelTest {
             Bytes token = pages.isEmpty()
                     ? Bytes.EMPTY
                     : pages.getLast().unfinished().getFirst().token();
+            if (losesIndexes && random.nextBoolean()) {
+                token = replaceIndexId(token);
+            }
             int choice = random.nextInt(2);
             try {
                 pages.add(replicas.get(choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
@@ -191,6 +206,22 @@ class ReplicaModelTest {
             }
         } while (!pages.getLast().unfinished().isEmpty());
         return pages;
+    }
+
+    /** Makes the token of an index scan name a keyspace that no replica has, as after DROP INDEX. */
+    private Bytes replaceIndexId(Bytes encoded) {
+        PageToken token = PageToken.decode(encoded);
+        if (token == null || token.indexRemainder() == null || token.keyspaceId() == TestSchema.ITEMS_ID) {
+            return encoded;
+        }
+        lostIndexCount++;
+        return new PageToken(
+                        Integer.MAX_VALUE,
+                        token.position(),
+                        token.rowCount(),
+                        token.boundaryRow(),
+                        token.indexRemainder())
+                .encode();
     }
 
     private List<Update> computeChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
