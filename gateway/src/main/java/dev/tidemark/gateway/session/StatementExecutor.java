@@ -316,6 +316,7 @@ final class StatementExecutor {
                 subscribe.plan(),
                 subscribe.catalog(),
                 compiled.planned().namedColumns(),
+                subscribe.usedColumns(),
                 catalog -> services.planCache()
                         .getPlan(compiled.parsed(), compiled.planned().parameterTypes(), catalog)
                         .planned(),

@@ -70,6 +70,7 @@ public final class Subscription implements UpdateCursor {
      *
      * @param catalog the catalog that {@code plan} is bound to
      * @param namedColumns the positions of the columns that the query names, by table or view
+     * @param usedColumns the same without those that only a star of the result stands for
      * @param planner plans the statement under a later catalog
      * @param startTimestamp null for the latest
      * @param endTimestamp the last timestamp to send, or null to continue until cancelled
@@ -78,6 +79,7 @@ public final class Subscription implements UpdateCursor {
             Plan plan,
             Catalog catalog,
             Map<Integer, Set<Integer>> namedColumns,
+            Map<Integer, Set<Integer>> usedColumns,
             Function<Catalog, PlannedStatement> planner,
             StatementContext context,
             boolean sendsSnapshot,
@@ -128,6 +130,9 @@ public final class Subscription implements UpdateCursor {
         text = new SubscriptionText(request);
         checkCatalog(coordinator.getCatalog());
         RetiredNames.checkUnchangedSince(catalog, request.namedColumns(), startTimestamp, SqlState.SNAPSHOT_TOO_OLD);
+        if (!request.sendsSnapshot()) {
+            RetiredNames.checkDefinedAt(catalog, request.usedColumns(), startTimestamp);
+        }
         plan = Optimizer.replan(request.plan(), catalog);
         compiled = DataflowPlan.compile(plan, catalog);
         frontier = startTimestamp;

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The state that all parts of one statement share while it is bound. One thread uses it. */
@@ -42,6 +43,7 @@ public final class BindContext {
 
     private final List<Relation.Scan> namedScans = new ArrayList<>();
     private final BitSet referencedColumnIds = new BitSet();
+    private final BitSet starColumnIds = new BitSet();
     private final List<Map.Entry<QueryNode, List<LockedRows>>> lockedRows = new ArrayList<>(0);
 
     private final SchemaTracker schemaTracker;
@@ -82,12 +84,18 @@ public final class BindContext {
 
     /** Returns the positions of the table columns that the statement has named so far, for each of {@link #getDependencyIds}. */
     public Map<Integer, Set<Integer>> getNamedColumns() {
+        return getNamedColumns(true);
+    }
+
+    /** As {@link #getNamedColumns()}. A column that only a star stands for counts if {@code includesStars}. */
+    public Map<Integer, Set<Integer>> getNamedColumns(boolean includesStars) {
+        IntPredicate isNamed = id -> referencedColumnIds.get(id) || (includesStars && starColumnIds.get(id));
         Map<Integer, Set<Integer>> positionsByRelation = new TreeMap<>();
         dependencyIds.forEach(id -> positionsByRelation.put(id, new TreeSet<>()));
         for (Relation.Scan scan : namedScans) {
             IntStream.range(0, scan.columns().size())
                     .filter(position ->
-                            referencedColumnIds.get(scan.columns().get(position).index()))
+                            isNamed.test(scan.columns().get(position).index()))
                     .forEach(Objects.requireNonNull(
                             positionsByRelation.get(scan.table().id()))::add);
         }
@@ -111,7 +119,11 @@ public final class BindContext {
         lockedRows.add(Map.entry(query, rows));
     }
 
-    /** Records that a name or a star stands for {@code column}, and returns it. */
+    void noteStarColumn(Expression.Column column) {
+        starColumnIds.set(column.index());
+    }
+
+    /** Records that a name stands for {@code column}, and returns it. */
     Expression.Column noteReference(Expression.Column column) {
         referencedColumnIds.set(column.index());
         return column;

@@ -33,7 +33,7 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
                 case QueryNode.AllColumns all -> {
                     binder.getContext().getSchemaTracker().noteImplicitColumns(all);
                     binder.getScope().expandStar(all.relationName()).forEach(field -> {
-                        binder.getContext().noteReference(field.column());
+                        binder.getContext().noteStarColumn(field.column());
                         names.add(field.name());
                         outputs.add(field.column());
                         origins.add(field.origin());
@@ -69,6 +69,9 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
                 && column.relationName() == null
                 && !(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
             key = findOutput(column.name(), clauseName);
+        }
+        if (key instanceof Expression.Column output) {
+            binder.getContext().noteReference(output);
         }
         return binder.getContext().resolveUnknown(key != null ? key : findEqualOutput(binder.bind(node)));
     }

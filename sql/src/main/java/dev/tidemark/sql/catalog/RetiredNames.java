@@ -2,6 +2,7 @@ package dev.tidemark.sql.catalog;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class RetiredNames {
 
     private RetiredNames() {}
 
-    /** The name of a column of the table {@code tableId}, or of a relation if that is 0. */
+    /** The name of a column of the table {@code tableId}, or of a relation if that is 0. {@link #toDefinitionName} makes it negative. */
     public record Name(int tableId, String name) {}
 
     /** Returns {@code changed}, which follows {@code previous} at {@code timestamp}, with the names retired after {@code since}. */
@@ -60,6 +61,9 @@ public final class RetiredNames {
         for (ViewDefinition view : changed.views().values()) {
             ViewDefinition earlier = previous.views().get(view.id());
             Name name = new Name(NO_TABLE, view.name());
+            if (earlier == null) {
+                retired.put(toDefinitionName(view.id(), COLUMN_LIST_POSITION), timestamp);
+            }
             if (earlier != null && !earlier.name().equals(view.name())) {
                 retired.put(name, timestamp);
             } else if (earlier == null && view.namedColumns() != null) {
@@ -72,7 +76,12 @@ public final class RetiredNames {
         return changed.withRetiredNames(retired);
     }
 
-    /** An added column is not among them, because the rows before it have its default. */
+    /** Stands for the creation of a view, or for the addition or the type of a column. Only {@link #checkDefinedAt} reads it. */
+    private static Name toDefinitionName(int relationId, int position) {
+        return new Name(-relationId, String.valueOf(position));
+    }
+
+    /** The name of an added column is not among them, because the rows before it have its default. */
     private static List<Name> listNewNames(@Nullable TableDefinition earlier, TableDefinition table) {
         if (earlier == null || earlier.kind() != TableKind.BASE) {
             return List.of(new Name(NO_TABLE, table.name()));
@@ -80,6 +89,15 @@ public final class RetiredNames {
         List<Name> names = listRetiredNames(table, earlier);
         if (!hasSameColumnNames(table, earlier)) {
             names.add(new Name(table.id(), COLUMN_LIST_NAME));
+        }
+        for (int position = 0; position < table.columns().size(); position++) {
+            if (position >= earlier.columns().size()
+                    || !earlier.columns()
+                            .get(position)
+                            .type()
+                            .equals(table.columns().get(position).type())) {
+                names.add(toDefinitionName(table.id(), position));
+            }
         }
         return names;
     }
@@ -111,6 +129,25 @@ public final class RetiredNames {
     public static void checkUnchangedSince(
             Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp, SqlState errorState) {
         listNames(catalog, namedColumns).forEach(name -> checkName(catalog, name, timestamp, errorState));
+    }
+
+    /**
+     * Throws 72000 if a view or column in {@code usedColumns} did not exist at {@code timestamp}, or had another type. A query may read
+     * such a column at any timestamp, but a subscription that resumes there must retract the rows that its text gave then.
+     */
+    public static void checkDefinedAt(Catalog catalog, Map<Integer, Set<Integer>> usedColumns, long timestamp) {
+        usedColumns.forEach((id, positions) -> {
+            for (int position : Sets.union(positions, Set.of(COLUMN_LIST_POSITION))) {
+                long definedTimestamp =
+                        catalog.retiredNames().getOrDefault(toDefinitionName(id, position), Long.MIN_VALUE);
+                if (timestamp < definedTimestamp) {
+                    throw new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "cannot resume at timestamp %d without a snapshot: a view or column of the query had another type, or did not exist, until timestamp %d"
+                                    .formatted(timestamp, definedTimestamp));
+                }
+            }
+        });
     }
 
     /** Returns whether the name of one of {@code relationIds}, or of any of its columns, is known to have changed after {@code timestamp}. */

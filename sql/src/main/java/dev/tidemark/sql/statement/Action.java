@@ -9,6 +9,8 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a session does to execute a statement. Expressions outside a plan read no columns. */
@@ -48,6 +50,7 @@ public sealed interface Action {
      * @param progress whether rows that only report progress are sent
      * @param asOf the bigint starting timestamp
      * @param upTo the bigint timestamp after which the subscription ends
+     * @param usedColumns the positions of the named columns by relation id, without those that only a star of the result stands for
      */
     record Subscribe(
             Plan plan,
@@ -56,7 +59,8 @@ public sealed interface Action {
             boolean progress,
             @Nullable Expression asOf,
             @Nullable Expression upTo,
-            boolean dependsOnColumnLists)
+            boolean dependsOnColumnLists,
+            Map<Integer, Set<Integer>> usedColumns)
             implements Action {}
 
     record Ddl(DdlPlan plan) implements Action {}

@@ -124,6 +124,7 @@ final class DataStatementPlanner {
                 Plan plan = createPlan(
                         Repeatability.breakAllTies(context.getPlanning(), query.relation()), query.outputs());
                 Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
+                boolean dependsOnColumnLists = context.getSchemaTracker().dependsOnColumnLists(subscribe.query());
                 yield new Action.Subscribe(
                         plan,
                         context.getCatalog(),
@@ -131,7 +132,8 @@ final class DataStatementPlanner {
                         subscribe.progress(),
                         bindTimestamp(subscribe.asOf(), "AS OF"),
                         bindTimestamp(subscribe.upTo(), "UP TO"),
-                        context.getSchemaTracker().dependsOnColumnLists(subscribe.query()));
+                        dependsOnColumnLists,
+                        context.getNamedColumns(dependsOnColumnLists));
             }
         };
     }

@@ -273,6 +273,36 @@ class CatalogChangeTest extends ThreeNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT dock FROM lanes | ALTER TABLE lanes RENAME dock TO x | ALTER TABLE lanes ADD dock int | false
+            SELECT * FROM lanes ORDER BY dock LIMIT 1 | ALTER TABLE lanes RENAME dock TO x | ALTER TABLE lanes ADD dock int | false
+            SELECT * FROM lanes JOIN lanes l USING (dock) | ALTER TABLE lanes RENAME dock TO x | ALTER TABLE lanes ADD dock int | false
+            SELECT * FROM lanes | ALTER TABLE lanes RENAME TO old_lanes | CREATE VIEW lanes AS SELECT * FROM old_lanes WHERE id > 1 | false
+            SELECT sum(dock) / 2 FROM lanes | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint | false
+            SELECT to_hex(-dock) FROM (SELECT * FROM lanes) l | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint | false
+            SELECT * FROM lanes WHERE id > 0 | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint, ADD x int | true
+            SELECT id FROM lanes | ALTER TABLE lanes RENAME dock TO x | ALTER TABLE lanes ADD dock int | true
+            SELECT x FROM lanes | ALTER TABLE lanes ADD x int | ALTER TABLE lanes ADD y int | true
+            """)
+    void subscriptionResumesOnlyIfItsNamesHadTheirDefinitions(
+            String query, String earlierChange, String laterChange, boolean resumes) throws SQLException {
+        String table = "lanes_" + readLatestTimestamp(session);
+        executeAll(
+                session,
+                "CREATE TABLE " + table + " (id int PRIMARY KEY, dock int)",
+                earlierChange.replace("lanes", table));
+        long progressTimestamp = readLatestTimestamp(session);
+        executeAll(migrator, laterChange.replace("lanes", table));
+        String resumption = "SUBSCRIBE (%s) WITH (snapshot false) AS OF %d UP TO %d"
+                .formatted(query.replace("lanes", table), progressTimestamp, readLatestTimestamp(session));
+        if (resumes) {
+            assertThat(listRows(session, resumption)).isEmpty();
+        } else {
+            assertFails(resumption, "72000");
+        }
+    }
+
     @Test
     void subscriptionToAWindowOverAllColumnsOutlastsAnAddedColumn() throws Exception {
         expectFailure(
