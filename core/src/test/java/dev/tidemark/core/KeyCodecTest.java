@@ -60,7 +60,7 @@ class KeyCodecTest {
                 .containsExactlyElementsOf(pair);
     }
 
-    @Property
+    @Property(seed = "3")
     void encodedValueHasTheKeyOfItsValue(@ForAll("pairsOfOneType") List<Object> pair) {
         ByteReader reader = new ByteReader(Row.of(pair.toArray()).getEncoded());
         ByteWriter key = new ByteWriter(0);

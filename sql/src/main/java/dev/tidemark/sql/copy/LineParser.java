@@ -44,6 +44,8 @@ final class LineParser {
     private byte[] fieldBytes = unescaped;
     private int fieldStart;
     private int fieldLength;
+    /** Whether the input ends with a backslash that escapes nothing. As in PostgreSQL, it is not part of the field. */
+    private boolean hasTrailingBackslash;
 
     LineParser(CopyOptions options, CopyLocation location, List<SqlType> types, ZoneId zone) {
         this.options = options;
@@ -110,6 +112,7 @@ final class LineParser {
         byte special = isCsv ? options.quote() : (byte) '\\';
         int start = position;
         int index = start;
+        hasTrailingBackslash = false;
         while (index < end && line[index] != delimiter && line[index] != special) {
             index++;
         }
@@ -126,7 +129,7 @@ final class LineParser {
                 fieldLength = position - start;
             }
         }
-        return isNullText(line, start, position++ - start);
+        return isNullText(line, start, position++ - start - (hasTrailingBackslash ? 1 : 0));
     }
 
     private void unescapeField(byte[] line, int end) {
@@ -172,6 +175,8 @@ final class LineParser {
                 unescaped[length++] = next;
             } else if (position < end) {
                 unescaped[length++] = (byte) readEscape(line, end);
+            } else {
+                hasTrailingBackslash = true;
             }
         }
         return length;

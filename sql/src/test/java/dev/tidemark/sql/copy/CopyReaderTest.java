@@ -100,6 +100,13 @@ class CopyReaderTest {
     }
 
     @Test
+    void backslashAtEndOfInputIsNotPartOfNullMarker() {
+        byte[] input = "\\N\\\\\t1\n\\N\t\\N\\".getBytes(StandardCharsets.UTF_8);
+        assertThat(readRows(CopyOptions.parseOptions(Map.of()), input, 1))
+                .containsExactly(Row.of("N\\", 1L), Row.of(null, null));
+    }
+
+    @Test
     void unterminatedQuoteStopsAtTheRowLimit() {
         byte[] input = ("\"" + "a".repeat(BufferingCopyReader.MAX_INPUT_ROW_BYTES)).getBytes(StandardCharsets.UTF_8);
         assertThat(readError(input).state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);

@@ -51,9 +51,12 @@ class OpenCursorTest extends ThreeNodeFixture {
                         session,
                         "CLOSE ALL",
                         "DECLARE export CURSOR WITH HOLD FOR SELECT generate_series(1, 200000)",
-                        "BEGIN",
-                        "SET LOCAL statement_timeout = " + timeoutMillis);
-                Throwable timeout = catchThrowable(() -> listRows(session, "FETCH ALL FROM export"));
+                        "BEGIN");
+                String setTimeout = "SET LOCAL statement_timeout = " + timeoutMillis;
+                Throwable timeout = catchThrowable(() -> {
+                    executeAll(session, setTimeout);
+                    listRows(session, "FETCH ALL FROM export");
+                });
                 // On a busy machine the timeout can also end this statement.
                 while (catchThrowable(() -> executeAll(session, "ROLLBACK")) instanceof SQLException failure) {
                     assertThat(failure.getSQLState()).isEqualTo("57014");

@@ -3,11 +3,10 @@ package dev.tidemark.systemtests.postgres;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tidemark.transport.UnusedPorts;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +30,7 @@ public final class PostgresServer {
     private static @Nullable PostgresServer shared;
 
     private final Path directory;
-    private final int port;
+    private final int port = UnusedPorts.allocateRange(1);
     private final AtomicInteger databaseCount = new AtomicInteger();
 
     private PostgresServer() throws IOException {
@@ -40,9 +39,6 @@ public final class PostgresServer {
             Files.setOwner(
                     directory,
                     directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
-        }
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
         }
         runProgram(
                 "initdb",
