@@ -77,6 +77,24 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
             ids = [record["id"] async for record in connection.cursor("SELECT id FROM parcels ORDER BY id", prefetch=7)]
         self.assertEqual(ids, list(range(100)))
 
+    async def test_cursor_reads_the_state_at_its_opening(self):
+        async with self.pool.acquire() as connection:
+            await connection.execute("SET tidemark.pipeline_mode = atomic")
+            async with connection.transaction():
+                cursors = []
+                for write in ("INSERT INTO parcels VALUES (100, 0)", "DELETE FROM parcels WHERE id > 9", "TRUNCATE parcels"):
+                    cursors.append(await connection.cursor("SELECT id FROM parcels"))
+                    await connection.execute(write)
+                self.assertEqual([len(await cursor.fetch(200)) for cursor in cursors], [100, 101, 10])
+
+    async def test_cursor_outlasts_an_error_in_a_later_savepoint(self):
+        async with self.pool.acquire() as connection, connection.transaction():
+            cursor = await connection.cursor("SELECT id FROM parcels")
+            with self.assertRaises(asyncpg.DivisionByZeroError):
+                async with connection.transaction():
+                    await connection.execute("SELECT 1 / id FROM parcels")
+            self.assertEqual(len(await cursor.fetch(200)), 100)
+
     async def test_errors_have_their_class(self):
         with self.assertRaises(asyncpg.UniqueViolationError):
             await self.pool.execute("INSERT INTO parcels VALUES ($1, 0)", 5)

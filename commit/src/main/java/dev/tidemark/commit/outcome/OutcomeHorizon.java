@@ -70,6 +70,13 @@ public record OutcomeHorizon(
         return expiryTimestamp < outcomeGapTimestamp;
     }
 
+    /** Returns whether the row that {@code id} got at {@code timestamp} is needed no longer, so that workers may soon discard it. */
+    public boolean isDiscardable(TransactionId id, long timestamp) {
+        return id.isPermanent()
+                ? timestamp < purgeTimestamp
+                : Math.max(timestamp, id.parseTimeMicros().orElse(0)) < expiryTimestamp;
+    }
+
     /** Returns whether {@code id} is a timed id that may have had an outcome which the cluster no longer has. */
     public boolean isExpired(TransactionId.Request id) {
         OptionalLong timeMicros = id.parseTimeMicros();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns an {@link AccessPath} into the {@link KeyCondition} for a statement's parameters. Any thread may use it. */
 final class AccessPathEvaluator {
     /** Past this many combinations of IN lists, further columns are left to the filter. */
-    private static final int MAX_KEY_COMBINATIONS = 1 << 16;
+    static final int MAX_KEY_COMBINATIONS = 1 << 16;
 
     private final AccessPath path;
 

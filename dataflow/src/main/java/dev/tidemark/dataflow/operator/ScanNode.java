@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.Cursors;
@@ -11,7 +13,9 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -95,8 +99,13 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         /** The read of all rows, if they are tracked. */
         private @Nullable ReadSpec completeSpec;
 
-        /** The union of the loads by key. */
+        /** The union of the loads by key, without the columns of {@link #lists}. */
         private KeyCondition.@Nullable Equal trackedKeys;
+
+        private List<KeyCondition.Equal> lists = List.of();
+
+        /** The keys of those loads, if there are lists and their combinations are few enough to be sent again. */
+        private final Set<Row> resentKeys = new HashSet<>(0);
 
         ScanOperator(Execution execution) {
             this.execution = execution;
@@ -104,7 +113,27 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
 
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-            ReadSpec spec = keys == null ? trackAllRows() : trackKeys(keys);
+            if (keys == null) {
+                return readRows(trackAllRows(), timestamp);
+            }
+            StatementContext context = execution.getContext();
+            lists = access.evaluateLists(context);
+            KeyCondition.Equal lookup = access.createLookup(keys, lists, context);
+            if (execution.isLive()) {
+                trackKeys(keys, lookup);
+            }
+            if (lists.isEmpty()) {
+                return readRows(specs.apply(lookup, context), timestamp);
+            }
+            Iterator<UpdateCursor> reads = Iterators.transform(
+                    access.splitKeys(keys, lists).iterator(),
+                    part -> readRows(specs.apply(access.createLookup(part, context), context), timestamp));
+            // The first read starts now, and each other one when its predecessor ends.
+            return Cursors.concatenate(
+                    List.of(reads.next(), Cursors.flatten(() -> reads.hasNext() ? reads.next() : null, () -> {})));
+        }
+
+        private UpdateCursor readRows(ReadSpec spec, long timestamp) {
             return AccessPathEvaluator.isEmpty(spec.condition())
                     ? Cursors.EMPTY
                     : execution.getSource().read(spec, timestamp);
@@ -119,12 +148,14 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
             ReadSpec spec = completeSpec;
             if (trackedKeys != null) {
-                if (trackedKeys.keys().size() > MAX_RESENT_KEY_COUNT) {
+                if (!isResendable(trackedKeys)) {
                     return filterChangesLocally(
                             specs.apply(trackedKeys, execution.getContext()), afterTimestamp, timestamp);
                 }
                 spec = specs.apply(
-                        new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys())),
+                        lists.isEmpty()
+                                ? new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys()))
+                                : access.createLookup(List.copyOf(resentKeys), execution.getContext()),
                         execution.getContext());
             }
             return spec == null || AccessPathEvaluator.isEmpty(spec.condition())
@@ -137,22 +168,28 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             return completeSpec;
         }
 
-        private ReadSpec trackKeys(List<Row> keys) {
-            KeyCondition.Equal lookup = access.createLookup(keys, execution.getContext());
-            if (execution.isLive()) {
-                if (trackedKeys == null) {
-                    trackedKeys = new KeyCondition.Equal(lookup.columns(), new HashSet<>());
-                }
-                trackedKeys.keys().addAll(lookup.keys());
+        private void trackKeys(List<Row> keys, KeyCondition.Equal lookup) {
+            if (trackedKeys == null) {
+                trackedKeys = new KeyCondition.Equal(lookup.columns(), new HashSet<>());
             }
-            return specs.apply(lookup, execution.getContext());
+            trackedKeys.keys().addAll(lookup.keys());
+            if (!lists.isEmpty() && isResendable(trackedKeys)) {
+                resentKeys.addAll(keys);
+            }
+        }
+
+        private boolean isResendable(KeyCondition.Equal lookup) {
+            return TableAccess.countCombinations(lookup.keys().size(), lists) <= MAX_RESENT_KEY_COUNT;
         }
 
         private UpdateCursor filterChangesLocally(ReadSpec spec, long afterTimestamp, long timestamp) {
             ReadSpec allKeys = new ReadSpec(spec.tableId(), KeyCondition.ALL, spec.filter(), null);
+            List<KeyCondition> conditions = new ArrayList<>(List.of(spec.condition()));
+            lists.forEach(list ->
+                    conditions.add(specs.apply(list, execution.getContext()).condition()));
             UpdateCursor changes = execution.mapUpdates(
                     execution.getSource().readChanges(allKeys, afterTimestamp, timestamp), (update, output) -> {
-                        if (spec.condition().matches(update.row())) {
+                        if (Iterables.all(conditions, condition -> condition.matches(update.row()))) {
                             output.add(update);
                         }
                     });

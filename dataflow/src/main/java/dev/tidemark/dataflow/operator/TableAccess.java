@@ -1,5 +1,8 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -28,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * fixes.
  */
 final class TableAccess {
+    /** The most combinations of join keys and IN lists that one read of {@link #splitKeys} holds, unless one join key has more. */
+    private static final int MAX_READ_COMBINATION_COUNT = 1 << 13;
+
+    /** Past this many, the lists are left to the filter. Only one partition looks for a primary key, so the limit of other keys is lower. */
+    private static final int MAX_PRIMARY_KEY_COMBINATION_COUNT = 1 << 19;
+
     private final TableDefinition table;
     private final AccessPathEvaluator access;
 
@@ -77,22 +86,75 @@ final class TableAccess {
         return access.evaluate(context);
     }
 
+    /** Returns the IN lists of several values that a look-up combines with each of its keys. */
+    List<KeyCondition.Equal> evaluateLists(StatementContext context) {
+        List<KeyCondition.Equal> lists = new ArrayList<>(0);
+        for (int column : lookupColumns) {
+            List<Bytes> values = evaluateFixedValues(column, context);
+            if (values.size() > 1) {
+                lists.add(new KeyCondition.Equal(List.of(column), ImmutableSet.copyOf(values)));
+            }
+        }
+        return lists;
+    }
+
+    static long countCombinations(int keyCount, List<KeyCondition.Equal> lists) {
+        long combinationCount = keyCount;
+        for (KeyCondition.Equal list : lists) {
+            combinationCount =
+                    LongMath.saturatedMultiply(combinationCount, list.keys().size());
+        }
+        return combinationCount;
+    }
+
+    /** Divides {@code keys} among look-ups of bounded size that select no row twice. */
+    List<List<Row>> splitKeys(List<Row> keys, List<KeyCondition.Equal> lists) {
+        if (lists.isEmpty()
+                || countCombinations(keys.size(), lists) <= MAX_READ_COMBINATION_COUNT
+                || omitsLists(keys, lists)) {
+            return List.of(keys);
+        }
+        List<Integer> positions = lookupColumns.stream()
+                .filter(keyColumns::contains)
+                .map(keyColumns::indexOf)
+                .toList();
+        Set<Bytes> encodedKeys = new HashSet<>();
+        return Lists.partition(
+                keys.stream()
+                        .filter(key -> encodedKeys.add(KeyCodec.encodeColumns(key, positions)))
+                        .toList(),
+                (int) Math.max(1, MAX_READ_COMBINATION_COUNT / countCombinations(1, lists)));
+    }
+
+    private boolean omitsLists(List<Row> keys, List<KeyCondition.Equal> lists) {
+        return countCombinations(keys.size(), lists)
+                > (lookupColumns.equals(table.primaryKey())
+                        ? MAX_PRIMARY_KEY_COMBINATION_COUNT
+                        : AccessPathEvaluator.MAX_KEY_COMBINATIONS);
+    }
+
     /** Returns the condition that selects the rows whose key columns equal one of {@code keys}. */
     KeyCondition.Equal createLookup(List<Row> keys, StatementContext context) {
+        List<KeyCondition.Equal> lists = evaluateLists(context);
+        return createLookup(keys, omitsLists(keys, lists) ? lists : List.of(), context);
+    }
+
+    /** The same without the columns of {@code omittedLists}. No index may serve it. */
+    KeyCondition.Equal createLookup(List<Row> keys, List<KeyCondition.Equal> omittedLists, StatementContext context) {
+        List<Integer> columns = omittedLists.isEmpty()
+                ? lookupColumns
+                : lookupColumns.stream()
+                        .filter(column -> omittedLists.stream()
+                                .noneMatch(list -> list.columns().contains(column)))
+                        .toList();
         Set<Bytes> encodedKeys = HashSet.newHashSet(keys.size());
-        List<Integer> positions =
-                lookupColumns.stream().map(keyColumns::indexOf).toList();
+        List<Integer> positions = columns.stream().map(keyColumns::indexOf).toList();
         if (!positions.contains(-1)) {
             keys.forEach(key -> encodedKeys.add(KeyCodec.encodeColumns(key, positions)));
-            return new KeyCondition.Equal(lookupColumns, encodedKeys);
+            return new KeyCondition.Equal(columns, encodedKeys);
         }
         List<List<Bytes>> values = new ArrayList<>();
-        for (int column : lookupColumns) {
-            values.add(
-                    keyColumns.contains(column)
-                            ? List.of()
-                            : lookupAccess.evaluateCandidates(equalityColumns.indexOf(column), Row.EMPTY, context));
-        }
+        columns.forEach(column -> values.add(evaluateFixedValues(column, context)));
         for (Row key : keys) {
             for (int index = 0; index < positions.size(); index++) {
                 if (positions.get(index) >= 0) {
@@ -101,7 +163,16 @@ final class TableAccess {
             }
             AccessPathEvaluator.addCombinations(values, encodedKeys);
         }
-        return new KeyCondition.Equal(lookupColumns, encodedKeys);
+        return new KeyCondition.Equal(columns, encodedKeys);
+    }
+
+    /** Returns the distinct values that the access path or the filter allows in {@code column}, or none for a key column. */
+    private List<Bytes> evaluateFixedValues(int column, StatementContext context) {
+        return keyColumns.contains(column)
+                ? List.of()
+                : ImmutableSet.copyOf(
+                                lookupAccess.evaluateCandidates(equalityColumns.indexOf(column), Row.EMPTY, context))
+                        .asList();
     }
 
     /** A read of primary keys has no filter, so that the sequencer receives the rows that a concurrent write may make match. */

@@ -159,7 +159,16 @@ final class OutcomeReader {
             }
         }
         outcomes.keySet().retainAll(new HashSet<>(ids));
+        outcomes.values().removeIf(this::isFenceOfEmptyTarget);
         return outcomes;
+    }
+
+    /** A restore cannot replace a fence that has expired, so the backup may have had a commit under its id. */
+    private boolean isFenceOfEmptyTarget(Outcome outcome) {
+        return !outcome.committed()
+                && outcome.timestamp() < horizon.restoreTimestamp()
+                && !outcome.id().isPermanent()
+                && horizon.isDiscardable(outcome.id(), outcome.timestamp());
     }
 
     private UpdateCursor readKeys(int tableId, Set<Bytes> keys) {

@@ -13,6 +13,7 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,6 +89,10 @@ final class PreparedStatement {
     /** Returns whether the client gave the type of a parameter, as opposed to leaving it to the planner. */
     boolean isDeclared(int parameterIndex) {
         return parameterIndex < declaredOids.length && StatementPreparer.isDeclared(declaredOids[parameterIndex]);
+    }
+
+    boolean hasSameDeclaredTypes(PreparedStatement other) {
+        return Arrays.equals(declaredOids, other.declaredOids);
     }
 
     long getRetainedBytes() {

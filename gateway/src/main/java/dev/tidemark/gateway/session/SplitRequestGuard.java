@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.regex.Pattern;
@@ -44,10 +45,31 @@ final class SplitRequestGuard {
                 && !name.isEmpty()
                 && PGJDBC_STATEMENT_NAME.matcher(name).matches()
                 && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Begin)
-                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Savepoint)) {
+                && !(previousStatement.getLastPlan().parsed().node() instanceof SessionCommand.Savepoint)
+                && !isBatchVariant(previousStatement, statement)) {
             hasLinkedStatement = true;
             statement.setPredecessorHash(previousStatement.getTextHash());
         }
+    }
+
+    /** Within a batch, the driver prepares its statement again for other parameter types, and a rewritten INSERT for fewer rows. */
+    private static boolean isBatchVariant(PreparedStatement previous, PreparedStatement statement) {
+        if (previous.getTextHash().equals(statement.getTextHash())) {
+            return !previous.hasSameDeclaredTypes(statement);
+        }
+        int parameterCount = statement.getParameterTypes().size();
+        int previousCount = previous.getParameterTypes().size();
+        return isPlainInsert(previous)
+                && isPlainInsert(statement)
+                && parameterCount > 0
+                && previousCount > parameterCount
+                && previousCount % parameterCount == 0;
+    }
+
+    private static boolean isPlainInsert(PreparedStatement statement) {
+        CompiledStatement plan = statement.getLastPlan();
+        return plan.parsed().node() instanceof DataStatement.Insert
+                && plan.planned().columns() == null;
     }
 
     /** Throws 25P01 if {@code portal}, which is about to run, is a write of a request whose id has ended. */

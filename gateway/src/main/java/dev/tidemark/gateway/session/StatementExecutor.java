@@ -47,6 +47,7 @@ final class StatementExecutor {
     private final ResultWriter results;
     private final CommandExecutor commands;
     private final StatementSeeds seeds = new StatementSeeds();
+    private final StatementStore store;
     private final CursorStore cursors;
 
     /** Where a statement is in its pipeline. */
@@ -54,7 +55,9 @@ final class StatementExecutor {
         LAST_IN_QUERY,
         INSIDE_QUERY,
         /** An Execute message, which is last if Sync follows. */
-        EXTENDED
+        EXTENDED,
+        /** A query that is bound, and starts before its Execute message. */
+        BOUND
     }
 
     StatementExecutor(
@@ -72,6 +75,7 @@ final class StatementExecutor {
         this.reader = reader;
         this.access = access;
         this.preparer = preparer;
+        this.store = store;
         this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
         this.commands = new CommandExecutor(machine, settings, store, preparer, results);
@@ -85,6 +89,9 @@ final class StatementExecutor {
         preparer.checkAllowed(portal.getPlan().parsed());
         resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
+            if (machine.isInTransactionBlock() && affectsBoundQueries(portal.getPlan())) {
+                startBoundQueries();
+            }
             startPortal(portal, maxRowCount, position);
             return;
         }
@@ -106,6 +113,24 @@ final class StatementExecutor {
             results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
         } else {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
+        }
+    }
+
+    private static boolean affectsBoundQueries(CompiledStatement statement) {
+        return AccessControl.isWrite(statement) || statement.parsed().node() instanceof SessionCommand.Savepoint;
+    }
+
+    /** A query must read the state at its Bind message, and belongs to the savepoint of that time. Side effects wait for Execute. */
+    private void startBoundQueries() {
+        for (Portal portal : store.listNewPortals()) {
+            CompiledStatement plan = portal.getPlan();
+            if (plan.getAction() instanceof Action.Query
+                    && plan.localQuery() == null
+                    && plan.settingChanges().isEmpty()
+                    && !plan.planned().callsSystemFunction()) {
+                startPortal(portal, 0, Position.BOUND);
+                machine.flushResults();
+            }
         }
     }
 
@@ -159,7 +184,9 @@ final class StatementExecutor {
                             query.asOf(),
                             context,
                             position,
-                            (result, _) -> results.sendResult(portal, result, maxRowCount, changedZone));
+                            position == Position.BOUND
+                                    ? (result, _) -> results.suspendResult(portal, result)
+                                    : (result, _) -> results.sendResult(portal, result, maxRowCount, changedZone));
                 }
             }
             case Action.Write _, Action.Truncate _ -> submitWrite(portal, context, sender);

@@ -92,6 +92,12 @@ final class StatementStore {
         return portal;
     }
 
+    List<Portal> listNewPortals() {
+        return portals.values().stream()
+                .filter(portal -> portal.getState() == Portal.State.NEW)
+                .toList();
+    }
+
     void addPortal(String name, Portal portal) {
         if (name.isEmpty()) {
             closePortal(name);

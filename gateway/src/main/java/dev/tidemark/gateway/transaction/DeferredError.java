@@ -15,6 +15,7 @@ final class DeferredError {
     private final OutputBuffer output;
     private final MemoryAccount memory;
     private final List<Runnable> undoActions = new ArrayList<>();
+    private final List<Runnable> noticeSenders = new ArrayList<>();
     private @Nullable SqlError error;
 
     DeferredError(OutputBuffer output, MemoryAccount memory) {
@@ -45,14 +46,27 @@ final class DeferredError {
         undoActions.add(action);
     }
 
+    /** Runs {@code sender} now, or just before the error is sent if responses are being discarded. */
+    void sendNotice(Runnable sender) {
+        if (error == null) {
+            sender.run();
+        } else {
+            memory.restoreBytes(StatementQueue.STATEMENT_OVERHEAD_BYTES);
+            noticeSenders.add(sender);
+        }
+    }
+
     /** Reverts those messages, and lets the next response through. */
     void finish() {
         if (error != null) {
             error = null;
             output.stopDiscarding();
             undoActions.reversed().forEach(Runnable::run);
-            memory.releaseBytes((long) undoActions.size() * StatementQueue.STATEMENT_OVERHEAD_BYTES);
+            memory.releaseBytes(
+                    (long) (undoActions.size() + noticeSenders.size()) * StatementQueue.STATEMENT_OVERHEAD_BYTES);
             undoActions.clear();
+            noticeSenders.forEach(Runnable::run);
+            noticeSenders.clear();
         }
     }
 }

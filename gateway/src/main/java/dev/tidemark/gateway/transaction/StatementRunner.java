@@ -299,11 +299,8 @@ final class StatementRunner {
 
     void sendCommitNotice(long timestamp) {
         if (resources.settings().getValues().reportCommits()) {
-            resources
-                    .writer()
-                    .writeDiagnostic(
-                            Severity.NOTICE,
-                            SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "committed at timestamp " + timestamp));
+            SqlError notice = SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "committed at timestamp " + timestamp);
+            deferredError.sendNotice(() -> resources.writer().writeDiagnostic(Severity.NOTICE, notice));
         }
     }
 

@@ -42,8 +42,7 @@ final class TargetOutcomes {
         Map<Integer, List<Row>> rowsByTableId = new HashMap<>();
         for (StoredRow conflict : conflicts) {
             TransactionId id = TransactionId.fromKeyColumns(conflict.row());
-            if (OutcomeRow.getTimestamp(conflict.row())
-                    < (id.isPermanent() ? horizon.purgeTimestamp() : horizon.expiryTimestamp())) {
+            if (horizon.isDiscardable(id, OutcomeRow.getTimestamp(conflict.row()))) {
                 expiringIds.add(id);
             } else {
                 rowsByTableId

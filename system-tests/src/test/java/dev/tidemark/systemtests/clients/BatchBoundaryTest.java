@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Drivers send Sync or Flush in the middle of these batches. Between BEGIN and COMMIT each is still one unit: it leaves
@@ -152,6 +153,31 @@ class BatchBoundaryTest extends AtomicModeFixture {
             }
         }
         assertThat(sumVersions()).isEqualTo(3L * EXECUTION_COUNT);
+    }
+
+    /** Within these batches the driver prepares the INSERT for another parameter type or number of rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void insertMayFollowItsCompleteBatchUnderASessionId(boolean rewritesInserts) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url + "&reWriteBatchedInserts=" + rewritesInserts);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO batched_scans VALUES (?)")) {
+            executeAll(connection, "DROP TABLE IF EXISTS batched_scans", "CREATE TABLE batched_scans (dock int)");
+            for (int execution = 0; rewritesInserts && execution < EXECUTION_COUNT; execution++) {
+                executeInsertBatch(insert, 1, 2, 3);
+            }
+            executeAll(connection, "SET tidemark.request_id = '" + UUID.randomUUID() + "'");
+            executeInsertBatch(insert, rewritesInserts ? 1 : null, 2);
+            insert.setObject(1, 3);
+            assertThat(insert.executeUpdate()).isOne();
+        }
+    }
+
+    private static void executeInsertBatch(PreparedStatement insert, Integer... values) throws SQLException {
+        for (Integer value : values) {
+            insert.setObject(1, value);
+            insert.addBatch();
+        }
+        insert.executeBatch();
     }
 
     @Test

@@ -10,6 +10,7 @@ import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import dev.tidemark.gateway.WireClient;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -191,6 +192,31 @@ class RestoreTest {
             assertThat(queryText(target, "SELECT count(*) FROM payments")).isEqualTo("1");
             assertThat(queryText(target, "SELECT status, transaction_count FROM tidemark.outcome('route')"))
                     .isEqualTo("committed 2");
+        }
+    }
+
+    @Test
+    void expiredLookUpOnTheTargetDoesNotDenyARestoredWrite() throws Exception {
+        try (TestCluster source = TestCluster.start(1, "partitions=4");
+                TestCluster target = TestCluster.start(1, "outcome-retention-seconds=10")) {
+            executeOnCluster(source, "CREATE TABLE payments (amount int)");
+            String id = "timed:" + System.currentTimeMillis() + ":payment";
+            String outcome = " FROM tidemark.outcome('" + id + "')";
+            assertThat(queryText(target, "SELECT status" + outcome)).isEqualTo("not_committed");
+            long laterMicros = (System.currentTimeMillis() + 1_000) * 1_000;
+            executeOnCluster(source, formatPayment(id));
+            source.runBackupCommand("create", directory.resolve("timed")).getSuccessfulOutput();
+            try (WireClient client = WireClient.connect(target.getSqlPort(1))) {
+                TestCluster.waitUntil(
+                        "the fence has expired",
+                        () -> Long.parseLong(client.queryRow("SELECT retained_since" + outcome)) > laterMicros);
+            }
+
+            restoreBackup("timed", target).getSuccessfulOutput();
+
+            assertThat(queryText(target, "SELECT status" + outcome)).isEqualTo("unknown");
+            assertState(target, formatPayment(id), "TM003");
+            assertThat(queryText(target, "SELECT count(*) FROM payments")).isEqualTo("1");
         }
     }
 

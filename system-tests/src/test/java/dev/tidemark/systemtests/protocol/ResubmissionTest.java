@@ -44,6 +44,14 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
+    void reportsCommitsOfRestOfPipeline() {
+        client.runPipeline(setId, LARGE_INCREMENT);
+        client.runQuery("SET tidemark.report_commits = on");
+        assertThat(client.runPipeline(setId, LARGE_INCREMENT, INCREMENT, formatInsert(1)))
+                .isEqualTo("C(SET) N(00000) N(00000) N(00000) E(TM001) Z(I)");
+    }
+
+    @Test
     void reportsFailureOfRestInsteadOfMissingRows() {
         client.runPipeline(setId, LARGE_INCREMENT);
         assertThat(client.runPipeline(setId, LARGE_INCREMENT, formatInsert(0))).isEqualTo("C(SET) E(23505) Z(I)");

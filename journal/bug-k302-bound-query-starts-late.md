@@ -1,0 +1,13 @@
+# K302: an asyncpg cursor returned the state at its first fetch
+
+**Found by** the independent tester of clients, a model. 0.3.0 has it too.
+
+**Symptom.** A transaction opened a cursor, deleted the rows and then fetched none, so a job that archives what it deletes archived nothing. An error in a later savepoint closed such a cursor (34000).
+
+**Cause.** asyncpg opens a cursor with Bind alone. PostgreSQL fixes a query's view of the data there, and the gateway did so at the first Execute.
+
+**Fix.** Inside BEGIN, `StatementExecutor.startBoundQueries` starts and suspends the bound queries before a write, DDL or SAVEPOINT runs. Nothing else changes what they read, because the block has one snapshot. A query with side effects still waits for its Execute.
+
+**Cost.** An error in starting such a query fails the statement that caused the start.
+
+**Test.** `test_cursor_reads_the_state_at_its_opening` and `test_cursor_outlasts_an_error_in_a_later_savepoint` in `check_asyncpg.py`.
