@@ -12,3 +12,5 @@ Open. The remainder of [K171](bug-k171-write-separated-from-request-id.md), foun
 - **Simple mode.** The reverted change resumed the id only if the next Query had arrived, which the same tester showed to depend on packet timing. A session's id now always ends with its first write. The refusal of [K175](bug-k175-write-after-refused-request-id.md) still depends on timing: a Query that arrives after the previous response looks like a new call of a client that has handled the error, which must succeed.
 - **Test.** `BatchBoundaryTest.localIdCoversABatchThatTheDriverSplitsForItsSize`, which is expected to fail.
   `SplitRequestTest` has the three regressions, each seen to fail before the revert, and expected failures for the other splits.
+
+The independent tester of clients, a model, found the same split in psycopg: a nested `transaction()` or `pipeline()` block sends Sync inside a pipeline. Its messages equal those of a complete request followed by another, so the server cannot refuse it.

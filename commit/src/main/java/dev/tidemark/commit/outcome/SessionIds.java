@@ -24,6 +24,10 @@ public final class SessionIds {
         return sessionId.startsWith(POOLED_PREFIX);
     }
 
+    public static boolean isIssuedBy(String sessionId, int nodeId) {
+        return sessionId.startsWith(nodeId + "-", isPooled(sessionId) ? POOLED_PREFIX.length() : 0);
+    }
+
     /** Returns nothing for the sessions of the system itself and of releases up to 0.2.0. */
     public static OptionalLong parseStartTimestamp(String sessionId) {
         int separatorIndex = sessionId.lastIndexOf(SEPARATOR);

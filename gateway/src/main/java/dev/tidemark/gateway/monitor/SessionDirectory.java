@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.monitor;
 
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -70,7 +71,8 @@ public final class SessionDirectory {
     }
 
     boolean interruptSession(Interrupt.ById request, Cancellation cancellation) {
-        return callGateways(INTERRUPT, request, nodeId -> request.sessionId().startsWith(nodeId + "-"), cancellation)
+        return callGateways(
+                        INTERRUPT, request, nodeId -> SessionIds.isIssuedBy(request.sessionId(), nodeId), cancellation)
                 .stream()
                 .anyMatch(InterruptResult::interrupted);
     }

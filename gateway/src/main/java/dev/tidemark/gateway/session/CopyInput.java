@@ -4,7 +4,7 @@ import com.google.common.base.Verify;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
@@ -46,6 +46,8 @@ final class CopyInput implements ClientInput {
     private final @Nullable Hasher hasher;
     private @Nullable HashCode dataHash;
     private boolean skipped;
+    /** Why the data has ended early. The client may send nothing more, so no later read waits for it. */
+    private @Nullable SqlError inputError;
 
     private boolean complete;
     private boolean finished;
@@ -145,6 +147,9 @@ final class CopyInput implements ClientInput {
 
     private byte @Nullable [] receiveChunk() {
         while (!complete) {
+            if (inputError != null) {
+                throw inputError.toException();
+            }
             interruptCheck.run();
             switch (reader.readMessage(interruptCheck)) {
                 case FrontendMessage.CopyData(byte[] data) -> {
@@ -159,8 +164,8 @@ final class CopyInput implements ClientInput {
                 }
                 case Signal.TERMINATE -> throw new ConnectionClosedException();
                 case FrontendMessage.CopyFail(String reason) ->
-                    throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
-                case FrontendMessage.Invalid invalid -> throw invalid.error().toException();
+                    inputError = SqlError.of(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+                case FrontendMessage.Invalid invalid -> inputError = invalid.error();
                 default ->
                     throw new ConnectionClosedException(
                             SqlState.PROTOCOL_VIOLATION, "unexpected message during COPY from stdin");

@@ -82,6 +82,14 @@ class PooledRequestIdTest extends AtomicModeFixture {
     }
 
     @Test
+    void administratorTerminatesAServerConnection() throws SQLException {
+        String sessionId =
+                listRows(owner, "SHOW tidemark.session_id").getFirst().getFirst();
+        assertThat(listRows(administrator, "SELECT * FROM tidemark.terminate_session('" + sessionId + "')"))
+                .containsExactly(List.of("t"));
+    }
+
+    @Test
     void endsTheIdWithAFailure() throws SQLException {
         assertThatThrownBy(() -> executeWithId("UPDATE shipments SET dock = 0")).hasMessageContaining("dock_check");
         assertIdIsUnused();

@@ -328,6 +328,19 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
+    void answersAbortOfResubmittedLargeCopy() {
+        for (boolean aborts : List.of(false, true)) {
+            client.addMessage('Q', setId + "; COPY t FROM STDIN");
+            for (int chunk = 0; chunk < 80; chunk++) {
+                client.addCopyData((10 + chunk) + "\t0" + " ".repeat(64_000) + "\n");
+            }
+            assertThat((aborts ? client.addMessage('f', "aborted") : client.addMessage('c')).readUntilReady())
+                    .endsWith(aborts ? "E(57014) Z(I)" : "C(COPY 80) Z(I)");
+        }
+        assertThat(client.queryRow("SELECT count(*) FROM t")).isEqualTo("81");
+    }
+
+    @Test
     void returnsErrorOfUndoneWriteThatHadNoPlan() {
         for (int attempt = 0; attempt < 3; attempt++) {
             if (attempt == 2) {

@@ -94,6 +94,21 @@ class WritesBeforeDdlTest extends ProtocolFixture {
         assertThat(observer.queryRow("SELECT count(*) FROM docks")).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void truncationDoesNotHideDuplicateKeyOfSpilledWrite(int duplicateId) {
+        assertThat(
+                        client.runQuery(
+                                "DROP TABLE IF EXISTS loads; CREATE TABLE loads (id serial PRIMARY KEY, body text); INSERT INTO loads VALUES (0)"))
+                .doesNotContain("E(");
+        assertThat(client.runPipeline(
+                        "INSERT INTO loads SELECT n, repeat('x', 100000) FROM generate_series(1, 700) AS n",
+                        "INSERT INTO loads VALUES (" + duplicateId + ", '')",
+                        "TRUNCATE loads RESTART IDENTITY"))
+                .endsWith("E(23505) Z(I)");
+        assertThat(observer.queryRow("SELECT count(*) FROM loads")).isEqualTo("1");
+    }
+
     @Test
     void statementReadsCommittedAndSpilledRowsOnce() {
         String totals = "SELECT count(*), sum(code), min(code), max(id) FROM docks WHERE id <> 7";

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
@@ -111,18 +110,9 @@ public final class PartitionReplica implements AutoCloseable {
         return tables.resolveTable(tableId);
     }
 
-    /** Returns, by table id, batches whose sum is the chunks of the stage so far. The caller must hold a pin. */
-    public Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long stageId) {
-        Map<Integer, CompletableFuture<List<DeltaBatch>>> batches = stages.captureStage(stageId);
-        stages.captureStage(PartitionRecord.Chunk.getSecondPartId(stageId))
-                .forEach((tableId, secondPart) -> batches.merge(
-                        tableId,
-                        secondPart,
-                        (first, second) -> first.thenCombine(
-                                second,
-                                (earlier, later) -> Stream.concat(earlier.stream(), later.stream())
-                                        .toList())));
-        return batches;
+    /** Returns, by table id, batches whose sum is the chunks of one part of a stage so far. The caller must hold a pin. */
+    public Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long partId) {
+        return stages.captureStage(partId);
     }
 
     /**

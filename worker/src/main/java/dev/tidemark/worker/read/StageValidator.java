@@ -1,5 +1,6 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -14,6 +15,7 @@ import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.ChangeHistory;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -50,11 +52,17 @@ final class StageValidator {
     /** Answers {@code request}, after waiting until the chunks are sorted. The caller must hold a pin. */
     static WorkerProtocol.Rows validateStage(PartitionReplica replica, WorkerProtocol.ValidateStage request) {
         StoredTable table = replica.resolveTable(request.tableId());
-        CompletableFuture<List<DeltaBatch>> batches =
-                replica.captureStage(request.stageId()).get(request.tableId());
-        Row duplicate = table == null || table.isAdditive() || batches == null
-                ? null
-                : new StageValidator(table, batches.join(), request).checkStage(replica);
+        List<DeltaBatch> batches = new ArrayList<>();
+        Row duplicate = null;
+        // The first part commits at its own timestamp, so the second must not cancel a duplicate in it.
+        for (long partId : List.of(request.stageId(), PartitionRecord.Chunk.getSecondPartId(request.stageId()))) {
+            CompletableFuture<List<DeltaBatch>> part =
+                    replica.captureStage(partId).get(request.tableId());
+            if (duplicate == null && table != null && !table.isAdditive() && part != null) {
+                batches.addAll(part.join());
+                duplicate = new StageValidator(table, batches, request).checkStage(replica);
+            }
+        }
         List<Update> updates = duplicate == null ? List.of() : List.of(new Update(duplicate, 1));
         return new WorkerProtocol.Rows(updates, List.of(), List.of(), 0);
     }
