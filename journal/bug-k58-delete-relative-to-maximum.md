@@ -12,7 +12,7 @@ joins rows which the writers update.
 only with the rows between its old and new thresholds, which `OperandIndex` keeps sorted in a spillable store. This covers either input of an inner
 join and the right input of the other kinds, in writes only.
 
-**What remains.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
+**What remained.** A sweep that stores the changing value, passes it to a function of both rows other than a subtraction, or compares it only above
 a further join, still joins all matches again. Only a reservation of several seconds, in effect a table lock, would commit it. It now gets 40001
 after 12 consecutive catch-ups of over 500 ms. An independent tester, a model, noted that this limit also
 failed sweeps that converge slowly, so the count restarts whenever they have become 10% shorter.
@@ -22,8 +22,7 @@ cores of a shared machine, took 2.4 to 13.5 s and one reservation each, which de
 took 46 to 220 ms in eight runs, and 827 ms in one.
 
 **Test.** `JoinCatchUpCostTest`, `DataflowPropertyTest.joinsWithChangingThresholdsEqualRecomputation`, `ReservationPolicyTest` and
-`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`. Its `deleteWithFunctionOfBothJoinedRowsCommitsBesideWriters` shows what
-remains, and is expected to fail.
+`ContendedWriteProgressTest.deleteWithMovingCutoffCommitsBesideWriters`.
 
 **Failed attempt.** Commit b4b1953b let such a sweep lease the joined rows that others had updated, by primary key, until it committed. Three sweeps of
 300,000 rows then committed beside 60 writers in 3.7 to 32 s, and those writers waited for 1.3 to 3.5 s. It was reverted, because an independent tester, a model, showed that:
@@ -32,4 +31,23 @@ remains, and is expected to fail.
 - A sweep whose joined aggregate inserts change too delayed point updates by up to 11.7 s, and still did not commit.
 - CREATE TABLE AS with a join delayed writers by up to 9.3 s.
 
-Another attempt must release the permit of a waiting writer, and take no lease for DDL or for an input that inserts change.
+## Second fix: leases after a trial
+
+No catch-up can be cheap for a sweep that stores the changing value, because every one of its changes changes. So the leases are back, with these differences:
+
+- A writer releases its permit while it waits, and does not retry. One task per gateway and lease polls for its end (`LeaseWatcher`).
+- `JoinedRowLease` first only collects keys, and leases them once they would have held back the changes of a later catch-up. Inserts never pass that test.
+- DDL and the system's own writes take no lease.
+- `FanOutMeter` counts the pairs that retractions cause, instead of the output. A condition that rejects nearly all pairs costs as much.
+
+The commit is validated as before, so no result depends on a lease.
+
+**Cost.** With three nodes on four cores and 60 writers, eight shapes of 300,000 rows committed in 4.8 to 18 s, and the writers of the leased rows waited for
+1.1 to 3.6 s. For 3 million rows it was 70 s and 14 s. In the tester's three cases, on one node, the writes of an unrelated table took up to 0.28 s beside 1,300 waiting
+writers, which waited for up to 7 s, and the other two delayed writers by 0.5 s, as without leases. A paused or killed holder delayed them by under 2 s more.
+
+**What remains.** A sweep still gets 40001 if inserts, or updates of ever new rows, keep changing an aggregate that it stores. Holding those back would be a table lock.
+So does CREATE TABLE AS, and a sweep whose catch-up takes over 30 s. An insert that is rarer than the catch-ups can still make a lease useless, at most twice.
+
+**Test.** `JoinedRowLeaseTest`, `RowLeasesTest`, `WorkAccountTest` and `ContendedWriteProgressTest.sweepOfUpdatedJoinedRowsCommitsBesideWriters`.
+Its `sweepThatStoresAMaximumCommitsBesideInserts` shows what remains, and is expected to fail.

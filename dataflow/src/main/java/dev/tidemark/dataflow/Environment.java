@@ -5,6 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 
 /** Everything outside the plan that one dataflow uses. */
@@ -15,10 +16,10 @@ public interface Environment {
 
     Cancellation getCancellation();
 
-    /** Returns the rows of {@link dev.tidemark.sql.plan.Plan.Input}. It is called at most once. */
+    /** Returns the rows of {@link Plan.Input}. It is called at most once. */
     UpdateCursor openInput();
 
-    /** Returns the rows of a {@link dev.tidemark.sql.plan.Plan.SystemScan}. */
+    /** Returns the rows of a {@link Plan.SystemScan}. */
     List<Row> readSystemRelation(String name, Row arguments);
 
     /** Returns a value that the sequence {@code sequenceId} has never returned before. */
@@ -29,6 +30,9 @@ public interface Environment {
     default long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
         return allocateSequenceValue(sequenceId);
     }
+
+    /** Notes that in this catch-up a few retracted rows of {@code joinInput} had {@code matchCount} matches, which were all joined again. */
+    default void reportFanOut(Plan joinInput, long matchCount) {}
 
     default DataflowLimits getLimits() {
         return DataflowLimits.DEFAULT;

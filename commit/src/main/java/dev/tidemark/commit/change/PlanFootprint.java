@@ -9,6 +9,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Bounds and estimates the heap that a compiled plan retains. */
@@ -27,6 +28,13 @@ public final class PlanFootprint {
         Map<Integer, ViewDefinition> views = new TreeMap<>();
         collectDefinitions(catalog, plan, tables, views);
         return new Catalog(catalog.version(), catalog.nextId(), tables, views, Map.of(), Map.of());
+    }
+
+    /** Returns the ids of the tables that {@code plan} scans, itself or through views. */
+    public static Set<Integer> findTableIds(Catalog catalog, Plan plan) {
+        Map<Integer, TableDefinition> tables = new TreeMap<>();
+        collectDefinitions(catalog, plan, tables, new TreeMap<>());
+        return tables.keySet();
     }
 
     private static void collectDefinitions(

@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,11 @@ final class StatementInputs {
         @Override
         public DataflowLimits getLimits() {
             return host.getDataflowLimits();
+        }
+
+        @Override
+        public void reportFanOut(Plan joinInput, long matchCount) {
+            host.reportFanOut(joinInput, matchCount);
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public interface TransactionHost {
     /** Returns the 23505 error that the staged updates would cause right after {@code timestamp}, if any. */
     @Nullable
     SqlError validateStage(long timestamp);
+
+    /** As {@link dev.tidemark.dataflow.Environment#reportFanOut}. */
+    default void reportFanOut(Plan joinInput, long matchCount) {}
 
     long allocateSequenceValue(int sequenceId);
 

@@ -6,6 +6,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
@@ -18,7 +19,9 @@ public sealed interface SequencerRequest
                 SequencerRequest.AppendChunk,
                 SequencerRequest.AllocateSequence,
                 SequencerRequest.ReadDataVersion,
-                SequencerRequest.Propose {
+                SequencerRequest.Propose,
+                SequencerRequest.LeaseRows,
+                SequencerRequest.ReadLease {
     /** Makes every request for {@code ids} that was sent earlier end in a mismatch, unless it has already committed. */
     record Barrier(List<TransactionId> ids) implements SequencerRequest {}
 
@@ -58,4 +61,18 @@ public sealed interface SequencerRequest
 
     /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
     record Propose(ControlRecord record) implements SequencerRequest {}
+
+    /**
+     * Delays the commits of other transactions that change the listed rows, for {@link #TIMEOUT_MICROS}. It replaces the previous lease
+     * of {@code ownerId}, which is that of the transaction's {@link CommitRequest.ReservationRequest}.
+     *
+     * @param keysByTableId primary keys in ascending order; empty to end the lease
+     */
+    record LeaseRows(long ownerId, long arrivalTimestamp, Map<Integer, List<Bytes>> keysByTableId)
+            implements SequencerRequest {
+        public static final long TIMEOUT_MICROS = 2_000_000;
+    }
+
+    /** Returns the value 1 while {@code ownerId} holds a lease, and otherwise 0. */
+    record ReadLease(long ownerId) implements SequencerRequest {}
 }

@@ -40,6 +40,9 @@ public sealed interface SequencerResponse {
     /** The request may or may not have taken effect. */
     record Indeterminate() implements SequencerResponse {}
 
+    /** Nothing was written, because the request changes a row that {@code ownerId} has {@linkplain SequencerRequest.LeaseRows leased}. */
+    record RowLeased(long ownerId) implements SequencerResponse {}
+
     /**
      * The results after folding {@code updateCount} updates.
      *

@@ -54,6 +54,7 @@ public final class Sequencer {
     private final PlanRegistry plans = new PlanRegistry();
     private final Reservations reservations = new Reservations();
     private final CatalogReservation catalogReservation = new CatalogReservation(reservations::addResumable);
+    private final RowLeases leases = new RowLeases();
     private final FoldQueue foldQueue = new FoldQueue();
     private final StageCommitQueue stageCommits;
     private final LockHistory locks;
@@ -134,6 +135,13 @@ public final class Sequencer {
                                 entryWriter.getState().dataVersion()));
             case SequencerRequest.Propose(ControlRecord record) ->
                 entryWriter.sendAfterCommit(recipient, appendProposal(record));
+            case SequencerRequest.ReadLease(long ownerId) ->
+                entryWriter.sendAfterCommit(
+                        recipient, new Done(entryWriter.takeTimestamp(), leases.hasOwner(ownerId) ? 1 : 0));
+            case SequencerRequest.LeaseRows lease -> {
+                leases.applyRequest(lease, clock.getMonotonicMicros());
+                entryWriter.sendAfterCommit(recipient, new Done(entryWriter.takeTimestamp(), 0));
+            }
         }
     }
 
@@ -148,6 +156,7 @@ public final class Sequencer {
             reservations.expireReservations(nowMicros);
         }
         catalogReservation.expireReservation(nowMicros);
+        leases.expireLeases(nowMicros);
         resumeDeferredCommits();
         // The commits that a reservation deferred are older, but must not starve these.
         for (boolean isFirst = true; !foldQueue.isEmpty() && (isFirst || hasStepsInSlice()); isFirst = false) {
@@ -292,10 +301,13 @@ public final class Sequencer {
         return foldEvaluator.getStepCount() < sliceEndSteps;
     }
 
-    /** The holder of a reservation is already delaying small commits, so it finishes first. */
+    /** The holder of a reservation or a lease is already delaying small commits, so it finishes first. */
     private boolean mustWaitForOlderStage(CommitRequest request) {
         CommitRequest.StageCommit stage = request.stage();
-        return stage != null && !reservations.isHeldBy(request) && stageCommits.mustWait(stage);
+        return stage != null
+                && !reservations.isHeldBy(request)
+                && !leases.isHeldBy(request)
+                && stageCommits.mustWait(stage);
     }
 
     /** Returns the response to a request that cannot commit, whatever it read. */
@@ -343,6 +355,9 @@ public final class Sequencer {
     /** Returns null if the request must wait for a reservation to end. */
     private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
         CommitRequest request = pending.request();
+        if (leases.findConflict(request, result.effects()) instanceof SequencerResponse.RowLeased leased) {
+            return leased;
+        }
         if (reservations.mayCover(request, result.effects()) && tryDefer(pending, result.decodeEffects())) {
             return null;
         }
@@ -376,6 +391,13 @@ public final class Sequencer {
     /** Returns null if the request must wait before it may reserve. */
     private @Nullable SequencerResponse handleMismatch(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
+        if (!leases.isEmpty()
+                && leases.findConflict(
+                                request,
+                                FoldEvaluator.Result.ofUnchanged(request).effects())
+                        instanceof SequencerResponse.RowLeased leased) {
+            return leased;
+        }
         CommitRequest.ReservationRequest terms = request.reservation();
         if (terms == null || terms.timeoutMicros() == 0) {
             return createMismatch(false, 0);

@@ -98,15 +98,14 @@ final class JoinMatcher {
         finishRow(left, key != null && joinPairs(left, key, right, context, output) > 0, output);
     }
 
-    /** Returns the output of {@link #joinRow} on demand, for a {@code right} that {@link #needsStreaming}. */
+    /** Returns the output of {@link #joinRow} on demand, for a {@code right} that {@link #needsStreaming}, from its {@code candidates} for {@code left}. */
     Iterator<Update> iterateOutput(
-            Update left, @Nullable Bytes key, RowIndex right, SpilledMatches matches, StatementContext context) {
+            Update left, @Nullable Bytes key, RowIndex right, Iterator<Update> candidates, StatementContext context) {
         List<Update> output = new ArrayList<>(1);
         if (key == null) {
             joinRow(left, null, right, context, output);
             return output.iterator();
         }
-        Iterator<Update> candidates = matches.iterateCandidates(left.row(), key, right);
         return new AbstractIterator<>() {
             private long matchCount;
             private boolean finished;
@@ -134,22 +133,19 @@ final class JoinMatcher {
     }
 
     /**
-     * Adds the change of the output for the unchanged row {@code left}.
+     * Adds the change of the output for the unchanged row {@code left}, whose key is {@code key}.
      *
      * @param changes holds all changes of the keys that it has, unless the join is an inner join
      * @param current the right rows after the changes; unused by an inner join
      */
     void joinRightChanges(
             Update left,
+            Bytes key,
             RowIndex changes,
             RowIndex current,
             SpilledMatches matches,
             StatementContext context,
             List<Update> output) {
-        Bytes key = encodeLeftKey(left.row());
-        if (key == null) {
-            return;
-        }
         long matchChange = joinPairs(left, key, changes, context, output);
         if (matchChange == 0 || !testsExistence()) {
             return;

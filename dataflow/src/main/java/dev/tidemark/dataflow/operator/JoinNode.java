@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.physical.PhysicalPlan;
+import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rightThresholds the same for the right input
  */
 record JoinNode(
+        Plan.Join plan,
         JoinMatcher matcher,
         Node left,
         Supplier<JoinInput> leftLookup,

@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,8 @@ final class JoinOperator implements Operator {
     private final Operator left;
     private final JoinRightState right;
     private final SpilledMatches spilledMatches;
+    private final FanOutMeter leftFanOut = new FanOutMeter();
+    private final FanOutMeter rightFanOut = new FanOutMeter();
 
     /** The left rows, or null if they are looked up or never needed. */
     private @Nullable RowIndex leftRows;
@@ -101,9 +105,13 @@ final class JoinOperator implements Operator {
                 afterTimestamp,
                 timestamp);
         UpdateCursor leftChanges = left.advance(afterTimestamp, timestamp);
-        return Cursors.concatenate(List.of(
+        UpdateCursor output = Cursors.concatenate(List.of(
                 Cursors.flatten(slices::pollOutput, slices::close),
                 Cursors.defer(leftChanges, () -> joinLeftChanges(Cursors.iterateUpdates(leftChanges), timestamp))));
+        return Cursors.withCloseAction(output, () -> {
+            leftFanOut.finishCatchUp(node.plan().left(), execution.getEnvironment());
+            rightFanOut.finishCatchUp(node.plan().right(), execution.getEnvironment());
+        });
     }
 
     private UpdateCursor joinLeftChanges(PeekingIterator<Update> changes, long timestamp) {
@@ -191,6 +199,7 @@ final class JoinOperator implements Operator {
         return execution.mapUpdates(affectedRows, (match, output) -> {
             for (Update change : Objects.requireNonNull(
                     changesByKey.get(matcher.getRightKeys().encodeKey(match.row())))) {
+                leftFanOut.countMatches(change.diff() < 0 ? 1 : 0);
                 matcher.joinPair(change, match, execution.getContext(), output);
             }
         });
@@ -222,6 +231,9 @@ final class JoinOperator implements Operator {
     }
 
     private void keepLeftRow(Bytes key, Update update) {
+        if (update.diff() < 0) {
+            leftFanOut.countRetraction();
+        }
         if (leftOperands != null) {
             leftOperands.applyUpdate(key, update);
         }
@@ -283,20 +295,32 @@ final class JoinOperator implements Operator {
             UpdateCursor output = matcher.needsStreaming(matches)
                     ? Cursors.fromIterator(Iterators.concat(Iterators.transform(
                             probe.updates().iterator(),
-                            update -> matcher.iterateOutput(
-                                    update, trackLeftRow(update, keys), matches, spilledMatches, context))))
+                            update -> joinSpilledRows(update, trackLeftRow(update, keys, matches), matches))))
                     : execution.mapUpdates(
                             UpdateCursor.of(probe.updates()),
-                            (update, rows) ->
-                                    matcher.joinRow(update, trackLeftRow(update, keys), matches, context, rows));
+                            (update, rows) -> matcher.joinRow(
+                                    update, trackLeftRow(update, keys, matches), matches, context, rows));
             return Cursors.withCloseAction(output, () -> closeRequest(probe.request()));
         }
 
+        private Iterator<Update> joinSpilledRows(Update update, @Nullable Bytes key, RowIndex matches) {
+            Iterator<Update> candidates = key == null
+                    ? Collections.emptyIterator()
+                    : Iterators.transform(spilledMatches.iterateCandidates(update.row(), key, matches), candidate -> {
+                        leftFanOut.countMatches(update.diff() < 0 ? 1 : 0);
+                        return candidate;
+                    });
+            return matcher.iterateOutput(update, key, matches, candidates, execution.getContext());
+        }
+
         /** Keeps {@code update} under the next of {@code keys}, and returns that key. */
-        private @Nullable Bytes trackLeftRow(Update update, Iterator<@Nullable Bytes> keys) {
+        private @Nullable Bytes trackLeftRow(Update update, Iterator<@Nullable Bytes> keys, RowIndex matches) {
             Bytes key = keys.next();
             if (key != null) {
                 keepLeftRow(key, update);
+                if (update.diff() < 0 && !matches.isSpilled()) {
+                    leftFanOut.countMatches(matches.getBucket(key).getEntries().size());
+                }
             }
             return key;
         }
@@ -365,7 +389,7 @@ final class JoinOperator implements Operator {
     }
 
     /** Changes of the right input, with one sample row for each key. */
-    private record Slice(RowIndex changes, Map<Bytes, Row> samples) {}
+    private record Slice(RowIndex changes, Map<Bytes, Row> samples, Set<Bytes> retractedKeys) {}
 
     /**
      * Splits the right changes, which are sorted by key, into slices and joins each with the old left rows. All changes of
@@ -412,9 +436,19 @@ final class JoinOperator implements Operator {
                     .removeIf(
                             key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
             UpdateCursor output = execution.mapUpdates(
-                    hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice),
-                    (update, rows) -> matcher.joinRightChanges(
-                            update, slice.changes(), current, spilledMatches, execution.getContext(), rows));
+                    hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice), (update, rows) -> {
+                        if (matcher.encodeLeftKey(update.row()) instanceof Bytes key) {
+                            rightFanOut.countMatches(slice.retractedKeys().contains(key) ? 1 : 0);
+                            matcher.joinRightChanges(
+                                    update,
+                                    key,
+                                    slice.changes(),
+                                    current,
+                                    spilledMatches,
+                                    execution.getContext(),
+                                    rows);
+                        }
+                    });
             return Cursors.withCloseAction(output, () -> {
                 closeRequest(request);
                 slice.changes().close();
@@ -423,7 +457,7 @@ final class JoinOperator implements Operator {
 
         private Slice readSlice() {
             spilledMatches.clearCache();
-            Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>());
+            Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>(), new HashSet<>());
             int sliceSize = Math.min(MAX_SLICE_SIZE, execution.getLimits().maxJoinKeyCount());
             for (int changeCount = 0; changes.hasNext(); changeCount++) {
                 Bytes key = matcher.getRightKeys().encodeKey(changes.peek().row());
@@ -437,6 +471,9 @@ final class JoinOperator implements Operator {
                     slice.samples().putIfAbsent(key, update.row());
                     right.applyChange(key, update);
                     indexRightRow(update);
+                    if (update.diff() < 0 && slice.retractedKeys().add(key)) {
+                        rightFanOut.countRetraction();
+                    }
                 }
             }
             return slice;

@@ -137,6 +137,7 @@ final class NodeCompiler {
         Supplier<@Nullable JoinThresholds> rightThresholds =
                 () -> isWrite ? JoinThresholds.create(join.plan(), consumers.get(), false) : null;
         return left -> new JoinNode(
+                join.plan(),
                 matcher,
                 left,
                 leftLookup,

@@ -33,6 +33,9 @@ public final class WorkAccount implements AutoCloseable {
     /** The pool for small statements whose permit the running call holds. A helper thread that waits for memory clears it too. */
     private final AtomicReference<@Nullable CapacityPool> smallStatementPool = new AtomicReference<>();
 
+    /** The pool of any other permit that the running call holds. */
+    private @Nullable CapacityPool largeStatementPool;
+
     /** {@code waitListener} runs before each wait for a permit or for memory. */
     public WorkAccount(
             Admission admission,
@@ -62,13 +65,8 @@ public final class WorkAccount implements AutoCloseable {
 
     /** Runs {@code call} with a permit of {@code pool}. A call that must wait for memory returns a permit for small statements first. */
     public <T> T runAdmitted(CapacityPool pool, Supplier<T> call) {
-        acquirePermit(pool);
-        if (pool.isForSmallStatements()) {
-            smallStatementPool.set(pool);
-        } else {
-            // A large COPY waits for its client during the call.
-            addStreamingPermit(pool);
-        }
+        CapacityPool enclosingPool = largeStatementPool;
+        admitCall(pool);
         try {
             return pool.isForSmallStatements() || memoryPool.getWaiterCount() < MIN_CONGESTED_WAITER_COUNT
                     ? call.get()
@@ -77,8 +75,42 @@ public final class WorkAccount implements AutoCloseable {
             if (pool.isForSmallStatements()) {
                 releaseSmallStatementPermit();
             } else {
-                releaseStreamingPermit(pool);
+                releaseLargeStatementPermit();
+                largeStatementPool = enclosingPool;
             }
+        }
+    }
+
+    /** Releases the permit of the running call for the duration of {@code wait}, which waits for another session, and then queues for it again. */
+    public void runWithoutPermit(Runnable wait) {
+        CapacityPool pool = smallStatementPool.get();
+        if (pool != null) {
+            releaseSmallStatementPermit();
+        } else {
+            pool = largeStatementPool;
+            releaseLargeStatementPermit();
+        }
+        runQueued(wait);
+        if (pool != null) {
+            admitCall(pool);
+        }
+    }
+
+    private void admitCall(CapacityPool pool) {
+        acquirePermit(pool);
+        if (pool.isForSmallStatements()) {
+            smallStatementPool.set(pool);
+        } else {
+            // A large COPY waits for its client during the call.
+            addStreamingPermit(pool);
+            largeStatementPool = pool;
+        }
+    }
+
+    private void releaseLargeStatementPermit() {
+        if (largeStatementPool != null) {
+            releaseStreamingPermit(largeStatementPool);
+            largeStatementPool = null;
         }
     }
 
@@ -110,11 +142,15 @@ public final class WorkAccount implements AutoCloseable {
 
     private void acquirePermit(CapacityPool pool) {
         if (!pool.tryAcquire(1)) {
-            waitListener.run();
-            try (MemoryContext.Suspension _ = memory.suspendInQueue();
-                    MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
-                pool.acquire(1, cancellation.get());
-            }
+            runQueued(() -> pool.acquire(1, cancellation.get()));
+        }
+    }
+
+    private void runQueued(Runnable wait) {
+        waitListener.run();
+        try (MemoryContext.Suspension _ = memory.suspendInQueue();
+                MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
+            wait.run();
         }
     }
 

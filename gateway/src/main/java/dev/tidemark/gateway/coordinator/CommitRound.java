@@ -15,7 +15,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class CommitRound {
     private final List<Boundary> boundaries;
     private final RecordedOutcomes outcomes;
     private final ReservationPolicy reservations;
+    private final JoinedRowLease lease;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
@@ -60,7 +63,9 @@ final class CommitRound {
         outcomes = new RecordedOutcomes(
                 services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
-        reservations = new ReservationPolicy(services.platform().generateRandom());
+        long ownerId = services.platform().generateRandom();
+        reservations = new ReservationPolicy(ownerId);
+        lease = new JoinedRowLease(services, state, workspace, ownerId);
         catchUpStartNanos = services.platform().getNanos();
     }
 
@@ -71,7 +76,7 @@ final class CommitRound {
      */
     RoundResult run() {
         long catalogVersion = live.getCatalog().version();
-        try {
+        try (lease) {
             return evaluateAndCommit();
         } catch (SqlException e) {
             // A worker can apply the DROP of a table that the DDL step uses before this gateway has that catalog.
@@ -149,6 +154,7 @@ final class CommitRound {
                     || durationNanos < CAUGHT_UP_NANOS
                     || (RequestBuilder.isLinear(live)
                             && state.getSource().getChangeCount() - changeCount <= CAUGHT_UP_UPDATE_COUNT)
+                    || mayLeaseRows(durationNanos)
                     || durationNanos >= previousDurationNanos
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
             previousDurationNanos = durationNanos;
@@ -183,6 +189,7 @@ final class CommitRound {
                 }
                 case SequencerResponse.Mismatch mismatch ->
                     catchUp(mismatch, services.platform().getNanos() - sendNanos);
+                case SequencerResponse.RowLeased(long ownerId) -> awaitLease(ownerId);
                 case SequencerResponse.CatalogMismatch _ -> {
                     reservations.recordCatalogMismatch();
                     // The request keeps its read timestamp, because further DDL could arrive during every catch-up.
@@ -238,7 +245,10 @@ final class CommitRound {
         }
         services.snapshots()
                 .observeCommit(mismatch.timestamp(), live.getCatalog().version());
-        if (mismatch.retryDelayMicros() == 0) {
+        long catchUpNanos = services.platform().getNanos() - catchUpStartNanos - callNanos;
+        if (mayLeaseRows(catchUpNanos) && lease.reviseLease(mismatch.timestamp(), catchUpNanos)) {
+            catchUpToLatestSnapshot();
+        } else if (mismatch.retryDelayMicros() == 0) {
             catchUpStartNanos = services.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
@@ -246,6 +256,25 @@ final class CommitRound {
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             catchUpToLatestSnapshot();
         }
+    }
+
+    /** DDL delays no write, so it takes no lease. */
+    private boolean mayLeaseRows(long catchUpNanos) {
+        return catalogChange == null
+                && state.getOptions().leaseWaitRunner() != null
+                && !live.isSmall()
+                && !ReservationPolicy.fitsReservation(catchUpNanos)
+                && workspace.findFanOut() != null;
+    }
+
+    private void awaitLease(long ownerId) {
+        holdsReservation = false;
+        lease.releaseRows();
+        Consumer<Runnable> runner =
+                Objects.requireNonNullElse(state.getOptions().leaseWaitRunner(), Runnable::run);
+        runner.accept(() -> services.leases().awaitRelease(ownerId, state.getCancellation()));
+        state.setPhase(Progress.Phase.CATCHING_UP);
+        catchUpToLatestSnapshot();
     }
 
     private void catchUpToLatestSnapshot() {

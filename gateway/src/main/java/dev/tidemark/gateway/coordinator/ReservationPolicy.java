@@ -47,6 +47,11 @@ final class ReservationPolicy {
         this.ownerId = ownerId;
     }
 
+    /** Returns whether the longest reservation safely outlasts a large transaction's catch-up of {@code catchUpNanos}. */
+    static boolean fitsReservation(long catchUpNanos) {
+        return CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos) <= ReservationRequest.MAX_TIMEOUT_MICROS;
+    }
+
     /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
     ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
         long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
@@ -61,7 +66,8 @@ final class ReservationPolicy {
         long neededMicros = CATCH_UP_FACTOR * catchUpMicros;
         boolean isOverdue = skippedCount >= MAX_SKIPPED_COUNT;
         // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
-        if ((isSmall ? catchUpMicros : neededMicros) > ReservationRequest.MAX_TIMEOUT_MICROS && !isOverdue) {
+        if ((isSmall ? catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS : !fitsReservation(catchUpNanos))
+                && !isOverdue) {
             return new ReservationRequest(ownerId, 0, false, 0);
         }
         return new ReservationRequest(

@@ -28,6 +28,7 @@ record Services(
         SnapshotDelay snapshotDelay,
         StagingThrottle throttle,
         SequencerClient sequencer,
+        LeaseWatcher leases,
         ReplicaChooser chooser,
         SequenceCache sequences,
         SentPlans sentPlans,
@@ -47,6 +48,7 @@ record Services(
             LeaderCaller leader) {
         SequencerClient sequencer = new SequencerClient(leader, platform);
         RecentChanges recentChanges = new RecentChanges(resources.memory());
+        Cancellation shutdown = new Cancellation();
         return new Services(
                 platform.generateRandom(),
                 platform,
@@ -58,6 +60,7 @@ record Services(
                 new SnapshotDelay(),
                 new StagingThrottle(),
                 sequencer,
+                new LeaseWatcher(sequencer, platform, shutdown),
                 new ReplicaChooser(nodeId, platform),
                 new SequenceCache(sequencer, platform),
                 new SentPlans(),
@@ -67,7 +70,7 @@ record Services(
                 new SharedCopies(resources.memory(), platform),
                 new SharedQueries(platform),
                 ConcurrentHashMap.newKeySet(),
-                new Cancellation());
+                shutdown);
     }
 
     /** Returns the view at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */

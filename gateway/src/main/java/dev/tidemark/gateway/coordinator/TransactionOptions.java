@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.core.Row;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
  * @param singleQuery whether the transaction is known to be one query, so that its reads need not be recorded
  * @param systemRelations computes the rows of a system relation from its name and arguments
+ * @param leaseWaitRunner runs a wait for a {@linkplain JoinedRowLease lease} without the permit of the session; absent if the transaction
+ *     belongs to no session, and then takes no lease
  */
 public record TransactionOptions(
         @Nullable Long asOfTimestamp,
         @Nullable Integer replicaIndex,
         long lastCommitTimestamp,
         boolean singleQuery,
-        BiFunction<String, Row, List<Row>> systemRelations) {}
+        BiFunction<String, Row, List<Row>> systemRelations,
+        @Nullable Consumer<Runnable> leaseWaitRunner) {
+    /** Creates the options of a transaction that belongs to no session. */
+    public TransactionOptions(
+            @Nullable Long asOfTimestamp,
+            @Nullable Integer replicaIndex,
+            long lastCommitTimestamp,
+            boolean singleQuery,
+            BiFunction<String, Row, List<Row>> systemRelations) {
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, singleQuery, systemRelations, null);
+    }
+}

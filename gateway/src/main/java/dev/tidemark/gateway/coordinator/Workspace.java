@@ -27,6 +27,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -60,6 +61,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private final Queue<TableUpdate> queuedUpdates = new ArrayDeque<>(0);
     /** The tables of all those updates, including the ones of removed statements, which cancel each other. */
     private final IntSet stagedTableIds = new IntArraySet();
+
+    /** Absent unless a join has reported one in the last catch-up. */
+    private @Nullable JoinFanOut fanOut;
+
+    /** The number of updates that the transaction had read before the last catch-up. */
+    private long earlierChangeCount;
 
     private CatalogDependencies dependencies = new CatalogDependencies();
 
@@ -235,10 +242,27 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Catches up to {@code timestamp}, at which the catalog is unchanged. */
     void moveTo(long timestamp) {
         if (timestamp > live.getTimestamp()) {
-
+            fanOut = null;
+            earlierChangeCount = state.getSource().getChangeCount();
             live.advanceTimestamp(timestamp);
             hold.moveTo(timestamp);
         }
+    }
+
+    @Override
+    public void reportFanOut(Plan joinInput, long matchCount) {
+        if (fanOut == null) {
+            fanOut = new JoinFanOut();
+        }
+        fanOut.addInput(joinInput, matchCount, live.getCatalog());
+    }
+
+    /** Returns null unless the last catch-up has joined more unchanged rows again than it has read updates. */
+    @Nullable
+    JoinFanOut findFanOut() {
+        return fanOut != null && fanOut.getMatchCount() > state.getSource().getChangeCount() - earlierChangeCount
+                ? fanOut
+                : null;
     }
 
     /** Returns whether a statement that has not been evaluated has streamed input. */

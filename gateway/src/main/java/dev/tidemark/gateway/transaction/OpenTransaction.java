@@ -59,7 +59,8 @@ final class OpenTransaction {
                         resources.settings().getValues().replicaIndex(),
                         resources.settings().getCommitTimestamp(),
                         singleQuery,
-                        resources.systemRelations()));
+                        resources.systemRelations(),
+                        resources.work()::runWithoutPermit));
     }
 
     int getBufferedCount() {

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
 /** One session on its own real coordinator. It sends random transactions and records what it is told. */
 final class SimulatedClient {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
-    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
+    private static final TransactionOptions OPTIONS =
+            new TransactionOptions(null, null, 0, false, (_, _) -> List.of(), Runnable::run);
 
     /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();

@@ -47,6 +47,7 @@ final class SimulatedGateway {
                 own.snapshotDelay(),
                 own.throttle(),
                 own.sequencer(),
+                own.leases(),
                 own.chooser(),
                 own.sequences(),
                 own.sentPlans(),

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes commit although other sessions keep changing what they read. */
 class ContendedWriteProgressTest extends SingleNodeFixture {
@@ -37,20 +38,33 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
         assertThat(executeUpdate(connection, "DELETE FROM events " + condition)).isEqualTo(STALE_ROW_COUNT);
     }
 
-    @Test
-    void deleteWithFunctionOfBothJoinedRowsCommitsBesideWriters() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) > 86400",
+                "UPDATE events SET created_at = scanned_at FROM depots WHERE depots.id = depot"
+            })
+    void sweepOfUpdatedJoinedRowsCommitsBesideWriters(String sweepSql) throws Exception {
         createEvents();
         RepeatedStatements.startSessions(
-                openConnections(4), Duration.ofMillis(10), _ -> "UPDATE depots SET scanned_at = now()");
+                openConnections(60), Duration.ofMillis(10), _ -> "UPDATE depots SET scanned_at = now()");
 
-        allowFailure(
-                "K58",
-                () -> assertThat(
-                                executeForOutcome(
-                                        connection,
-                                        "SET statement_timeout = '15s'",
-                                        "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) > 86400"))
-                        .isEqualTo(SUCCESS));
+        assertThat(executeUpdate(connection, sweepSql + " AND events.id >= -150000"))
+                .isEqualTo(150_000);
+    }
+
+    @Test
+    void sweepThatStoresAMaximumCommitsBesideInserts() throws Exception {
+        createEvents();
+        RepeatedStatements.startSessions(
+                openConnections(4), Duration.ofMillis(10), _ -> "INSERT INTO events DEFAULT VALUES");
+
+        String outcome = executeForOutcome(
+                connection,
+                "SET statement_timeout = '15s'",
+                "UPDATE events SET created_at = (SELECT max(created_at) FROM events)");
+
+        allowFailure("K58", () -> assertThat(outcome).isEqualTo(SUCCESS));
     }
 
     /** An open block stands for a request that waits at the sequencer: more rows follow its snapshot than one fold can evaluate. */
