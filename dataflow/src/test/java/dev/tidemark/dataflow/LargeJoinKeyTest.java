@@ -68,6 +68,26 @@ class LargeJoinKeyTest {
         assertThat(pool.getUsedBytes()).isZero();
     }
 
+    @ParameterizedTest(name = "plan {index}")
+    @MethodSource("listPlans")
+    void changesOfOneKeyMayExceedTheMemory(Plan plan) {
+        FakeDatabase database = createDatabase(1 << 20, 1 << 16);
+        try (Dataflow live =
+                DataflowPlan.compileWrite(plan, TestPlans.CATALOG).start(database, DataflowPlan.Mode.LIVE)) {
+            Map<Row, Long> result = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
+            // All cutoffs lose their matches, and then some regain them.
+            for (long offset : List.of(2L * ROW_COUNT, 3L)) {
+                database.beginTransaction();
+                for (long id = 0; id < ROW_COUNT; id++) {
+                    database.upsertRow(INDEXED, Row.of(id, id + offset, 0L, id + offset));
+                }
+                addUpdates(result, live.advance(database.getTimestamp()));
+                assertThat(result).isEqualTo(new NaiveEvaluator(database, null).countRows(plan));
+            }
+        }
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
     @Test
     void frequentlyProbedKeyIsCachedIfTheStatementHasRoom() {
         FakeDatabase database = createDatabase(5 << 20, 1 << 19);

@@ -14,6 +14,7 @@ import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,11 +102,23 @@ final class JoinMatcher {
     /** Returns the output of {@link #joinRow} on demand, for a {@code right} that {@link #needsStreaming}, from its {@code candidates} for {@code left}. */
     Iterator<Update> iterateOutput(
             Update left, @Nullable Bytes key, RowIndex right, Iterator<Update> candidates, StatementContext context) {
-        List<Update> output = new ArrayList<>(1);
         if (key == null) {
+            List<Update> output = new ArrayList<>(1);
             joinRow(left, null, right, context, output);
             return output.iterator();
         }
+        return iteratePairs(
+                left, right, candidates, context, (output, matchCount) -> finishRow(left, matchCount > 0, output));
+    }
+
+    /** Returns the output of {@link #joinPairs} on demand, followed by what {@code finisher} adds for the signed number of matches. */
+    Iterator<Update> iteratePairs(
+            Update left,
+            RowIndex right,
+            Iterator<Update> candidates,
+            StatementContext context,
+            ObjLongConsumer<List<Update>> finisher) {
+        List<Update> output = new ArrayList<>(1);
         return new AbstractIterator<>() {
             private long matchCount;
             private boolean finished;
@@ -119,7 +132,7 @@ final class JoinMatcher {
                 if (output.isEmpty() && !finished) {
                     finished = true;
                     addUnknownKeyErrors(left, right, output);
-                    finishRow(left, matchCount > 0, output);
+                    finisher.accept(output, matchCount);
                 }
                 return output.isEmpty() ? endOfData() : output.removeLast();
             }
@@ -133,20 +146,19 @@ final class JoinMatcher {
     }
 
     /**
-     * Adds the change of the output for the unchanged row {@code left}, whose key is {@code key}.
+     * Adds the change of the output for the unchanged row {@code left} if it has gained its first match or lost its last.
      *
-     * @param changes holds all changes of the keys that it has, unless the join is an inner join
+     * @param matchChange the change in its number of matches, by all changes of its {@code key}
      * @param current the right rows after the changes; unused by an inner join
      */
-    void joinRightChanges(
+    void addExistenceChange(
             Update left,
             Bytes key,
-            RowIndex changes,
+            long matchChange,
             RowIndex current,
             SpilledMatches matches,
             StatementContext context,
             List<Update> output) {
-        long matchChange = joinPairs(left, key, changes, context, output);
         if (matchChange == 0 || !testsExistence()) {
             return;
         }
@@ -186,7 +198,7 @@ final class JoinMatcher {
     }
 
     /** Adds the joined rows and the errors of all pairs, and returns the signed number of matches. */
-    private long joinPairs(Update left, Bytes key, RowIndex index, StatementContext context, List<Update> output) {
+    long joinPairs(Update left, Bytes key, RowIndex index, StatementContext context, List<Update> output) {
         RowBucket bucket = index.getBucket(key);
         long matchCount = bucket.getUnlistedCount();
         for (Update right : selectCandidates(left.row(), bucket, context)) {

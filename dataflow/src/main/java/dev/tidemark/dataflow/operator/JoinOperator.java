@@ -431,28 +431,61 @@ final class JoinOperator implements Operator {
             JoinRightState.Request request =
                     right.requestCurrentRows(List.copyOf(slice.samples().values()), timestamp);
             RowIndex current = request.awaitRows();
-            slice.samples()
-                    .keySet()
-                    .removeIf(
-                            key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
-            UpdateCursor output = execution.mapUpdates(
-                    hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice), (update, rows) -> {
-                        if (matcher.encodeLeftKey(update.row()) instanceof Bytes key) {
-                            rightFanOut.countMatches(slice.retractedKeys().contains(key) ? 1 : 0);
-                            matcher.joinRightChanges(
-                                    update,
-                                    key,
-                                    slice.changes(),
-                                    current,
-                                    spilledMatches,
-                                    execution.getContext(),
-                                    rows);
-                        }
-                    });
+            UpdateCursor output = matcher.needsStreaming(slice.changes())
+                    ? joinSpilledSlice(slice, current, hasUnknownKey)
+                    : joinResidentSlice(slice, current, hasUnknownKey);
             return Cursors.withCloseAction(output, () -> {
                 closeRequest(request);
                 slice.changes().close();
             });
+        }
+
+        private UpdateCursor joinResidentSlice(Slice slice, RowIndex current, boolean hasUnknownKey) {
+            slice.samples()
+                    .keySet()
+                    .removeIf(
+                            key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
+            StatementContext context = execution.getContext();
+            return execution.mapUpdates(
+                    hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice), (update, rows) -> {
+                        if (countLeftRow(update, slice) instanceof Bytes key) {
+                            long matchChange = matcher.joinPairs(update, key, slice.changes(), context, rows);
+                            matcher.addExistenceChange(
+                                    update, key, matchChange, current, spilledMatches, context, rows);
+                        }
+                    });
+        }
+
+        /** The changes of one key of {@code slice} may exceed the memory. */
+        private UpdateCursor joinSpilledSlice(Slice slice, RowIndex current, boolean hasUnknownKey) {
+            UpdateCursor oldLeftRows = hasUnknownKey ? openAllLeftRows() : openLeftRows(slice.samples());
+            SpilledMatches spilledChanges = new SpilledMatches(matcher, execution);
+            StatementContext context = execution.getContext();
+            Iterator<Update> output =
+                    Iterators.concat(Iterators.transform(Cursors.iterateUpdates(oldLeftRows), update -> {
+                        execution.getEnvironment().getCancellation().throwIfCancelled();
+                        if (!(countLeftRow(update, slice) instanceof Bytes key)) {
+                            return Collections.<Update>emptyIterator();
+                        }
+                        return matcher.iteratePairs(
+                                update,
+                                slice.changes(),
+                                spilledChanges.iterateCandidates(update.row(), key, slice.changes()),
+                                context,
+                                (rows, matchChange) -> matcher.addExistenceChange(
+                                        update, key, matchChange, current, spilledMatches, context, rows));
+                    }));
+            return Cursors.withCloseAction(Cursors.fromIterator(output), () -> {
+                oldLeftRows.close();
+                spilledChanges.clearCache();
+            });
+        }
+
+        /** Counts {@code update} as a match of the retractions of {@code slice}, if its key has any, and returns that key. */
+        private @Nullable Bytes countLeftRow(Update update, Slice slice) {
+            Bytes key = matcher.encodeLeftKey(update.row());
+            rightFanOut.countMatches(slice.retractedKeys().contains(key) ? 1 : 0);
+            return key;
         }
 
         private Slice readSlice() {
