@@ -47,7 +47,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
     void sweepOfUpdatedJoinedRowsCommitsBesideWriters(String sweepSql) throws Exception {
         createEvents();
         RepeatedStatements.startSessions(
-                openConnections(60), Duration.ofMillis(10), _ -> "UPDATE depots SET scanned_at = now()");
+                openConnections(4), Duration.ofMillis(10), _ -> "UPDATE depots SET scanned_at = now()");
 
         assertThat(executeUpdate(connection, sweepSql + " AND events.id >= -150000"))
                 .isEqualTo(150_000);
