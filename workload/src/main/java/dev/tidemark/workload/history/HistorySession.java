@@ -410,14 +410,6 @@ final class HistorySession implements AutoCloseable {
                     timed ? reply.commitTimestamp() : request.lowerBound,
                     operation.getRolledBackStatements(committedCount),
                     timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
-        } else if (sqlState.equals("57014")
-                && operation.getStatements().stream()
-                        .limit(reply.results().size())
-                        .anyMatch(Interruption::hasTimeout)) {
-            // An expected failure. The replay still checks that the transaction wrote nothing.
-            System.err.printf(
-                    "%s known issue K243: 57014 after %d results: %s%n",
-                    Instant.now(), reply.results().size(), request);
         } else if (reply.hasErrorClass(ErrorClass.PERMANENT)
                 && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))) {
             violations.report("unexpected_error", "%s: %s", reply.describeReply(), request);
