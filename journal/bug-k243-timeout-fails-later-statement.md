@@ -1,9 +1,20 @@
-# K243: a timeout ended its transaction after the rollback (open)
+# K243: a timeout ended its transaction after the rollback
 
 Found by the history checker, on three nodes that saturated three cores, as the leader was cut off.
 
 - **Symptom.** A transaction ran an INSERT under `SET LOCAL statement_timeout = 3` in a savepoint. The transaction ended with that timeout's 57014 after 1.4 s,
-  although the client repeats a ROLLBACK TO SAVEPOINT that times out. The report did not say which statement got it. It happened once in about 1,300 interrupted statements, after the fix of K242.
-- **Cause.** Not traced. One candidate is the [timer's race](bug-k242-cancellation-fails-next-statement.md) in `SessionActivity`, which has been fixed since.
-- **Failed attempts.** Scripts with the same statements had 1,781 timeouts without it, and the checker 808 more under 15 partitions.
-- **Test.** The history checker's `interruption`. It treats this error as an expected failure, logs the statement's position, and still requires that the transaction wrote nothing.
+  although the client repeats a ROLLBACK TO SAVEPOINT that times out. The report did not say which statement got it. It happened once in about 1,300 interrupted statements.
+- **Cause.** The [timer's race](bug-k242-cancellation-fails-next-statement.md): its thread was suspended between a timeout's expiry and the cancellation.
+  A patched build shows that this gives the symptom, and we found no other cause. The original failure itself did not repeat.
+- **Fix.** The timer cancels only while its timeout is the session's current one.
+- **Tests.** `SessionActivityTest`. For the history checker this error is a violation again.
+
+A script with such transactions ran on one node and three cores:
+
+| Build | Timeouts | Later statements that got 57014 |
+|---|---|---|
+| Without the fix, patched to suspend the timer for up to 50 ms at that point | 31 | 10 |
+| With the fix and the same patch | 9 | 0 |
+| With the fix, patched to time out at a random poll of the cancellation, in search of an error that a transaction keeps | 17,351 | 0 |
+| Without the fix, unpatched, beside three busy loops and with the timer's thread in the idle scheduling class | 1,235 | 0 |
+| With the fix, likewise | 1,112 | 0 |

@@ -9,3 +9,4 @@ A model checked each suspicion. Those that repeated are K230 to K235.
 | The keys of `ContentionTracker` are unbounded | K132 limited them to 8 MiB, and `ContentionTrackerTest` checks that. Only the code was read |
 | The cache of patterns is unbounded | K74 limited it by its estimated size, as is the cache of compiled classes. Only the code was read |
 | No test covers the count of a plan that is prepared | `MemoryBoundsTest.preparedStatementsCountTheirExpandedPlans` does |
+| `regexp_count(repeat('a', 40000), 'a\|a.*b')` cannot be cancelled | Not reproduced. It takes quadratic time, but a timeout of 1 s ended it within 1.1 s in a query, a filter, a write, a default, a check and a view's definition, as did a cancel request |

@@ -14,5 +14,4 @@ The one false error is in [its own file](bug-write-older-than-unique-constraint.
 
 ## `pg_sleep` in an atomic batch
 
-On a busy machine, `SELECT pg_sleep(20) FROM accounts` once returned its rows without sleeping. Not traced. The function sleeps only on its session's thread,
-so rows that the sequencer folds in would explain it.
+On a busy machine, `SELECT pg_sleep(20) FROM accounts` once returned its rows without sleeping. It is [K351](bug-k351-sleep-skipped.md).

@@ -4,6 +4,7 @@ import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.gateway.admission.Admission;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -20,10 +21,12 @@ import org.junit.jupiter.api.Test;
 class BackPressureTest extends GatewayFixture {
     private static final long POOL_BYTES = 6 << 20;
 
+    private final MemoryPool smallPool = new MemoryPool(POOL_BYTES);
+
     private Gateway startSmallGateway(long maxWaitMillis) {
         return startGateway(
                 GatewayOptions.createLoopback(2, 0),
-                Admission.create(1, new MemoryPool(POOL_BYTES), maxWaitMillis, new SimpleMeterRegistry()));
+                Admission.create(1, smallPool, maxWaitMillis, new SimpleMeterRegistry()));
     }
 
     private WireClient connectTo(Gateway target) {
@@ -113,6 +116,43 @@ class BackPressureTest extends GatewayFixture {
         coordinator.unblocked.complete(true);
         blocked.readUntilReady();
         assertThat(waiting.runQuery(formatUpdate(2))).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @Test
+    void interruptsMessageThatWaitsForMemory() {
+        Gateway small = startSmallGateway(600_000);
+        WireClient waiting = connectTo(small);
+        String largeQuery = "SELECT length('" + "x".repeat(200_000) + "')";
+        try (MemoryContext _ = fillSmallPool()) {
+            waiting.addMessage('Q', largeQuery).send();
+            waitUntil(() -> smallPool.getWaiterCount() == 1);
+            waiting.sendCancelRequest(small.getPort(), 0);
+            assertThat(waiting.readUntilReady()).isEqualTo("E(57014) Z(I)");
+
+            WireClient timed = register(WireClient.connect(small.getPort(), "statement_timeout", "50"));
+            assertThat(timed.runQuery(largeQuery)).isEqualTo("E(57014) Z(I)");
+            assertThat(timed.addParse("", "").addParse("", largeQuery).sync()).endsWith("E(57014) Z(I)");
+
+            waiting.addMessage('Q', largeQuery).send();
+            waitUntil(() -> smallPool.getWaiterCount() == 1);
+        }
+        assertThat(waiting.readUntilReady()).isEqualTo("T D(200000) C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void discardsRestOfFailedCopyWithoutMemory() {
+        WireClient copying = connectTo(startSmallGateway(20));
+        try (MemoryContext _ = fillSmallPool()) {
+            assertThat(copying.runQuery("COPY missing FROM STDIN")).isEqualTo("E(42P01) Z(I)");
+            copying.addCopyData("x".repeat(200_000)).addMessage('c');
+            assertThat(copying.runPipeline(formatUpdate(1))).isEqualTo("C(UPDATE 1) Z(I)");
+        }
+    }
+
+    private MemoryContext fillSmallPool() {
+        MemoryContext context = smallPool.openNonBlockingContext();
+        context.addBytes(POOL_BYTES);
+        return context;
     }
 
     @Test

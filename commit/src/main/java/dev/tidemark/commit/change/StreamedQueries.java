@@ -20,6 +20,9 @@ final class StreamedQueries {
     /** Past this size of all reads, further queries count as reads of their whole tables. */
     private static final long MAX_READ_BYTES = 32 << 20;
 
+    /** Enough for the keys of as many point queries as {@link #MAX_RETAINED_BYTES} allows. */
+    private static final long MAX_EXCESS_READ_BYTES = 2 << 20;
+
     private static final int QUERY_OVERHEAD_BYTES = 1024;
 
     private final List<StreamedQuery> queries = new ArrayList<>(0);
@@ -27,6 +30,9 @@ final class StreamedQueries {
     private final Set<ExecutablePlan> plans = Collections.newSetFromMap(new IdentityHashMap<>(0));
     private long retainedBytes;
     private long readBytes;
+    /** The part of {@link #readBytes} that was taken beyond the share of open transactions. */
+    private long excessReadBytes;
+
     private long validatedTimestamp;
     /** The changes of each statement at {@link #validatedTimestamp}, while the transaction is at a later one. */
     private @Nullable List<List<TableChanges>> validatedChanges;
@@ -90,12 +96,23 @@ final class StreamedQueries {
     /** Counts the reads of {@code query}, and widens them if there is no room for more. */
     private void limitReads(StreamedQuery query) {
         long growthBytes = query.takeReadGrowthBytes();
-        if (readBytes + growthBytes > MAX_READ_BYTES || (growthBytes > 0 && !memory.mayRetain(growthBytes))) {
+        if (readBytes + growthBytes > MAX_READ_BYTES || (growthBytes > 0 && !tryAdmitReads(growthBytes))) {
             query.getReads().widenToTables();
             growthBytes += query.takeReadGrowthBytes();
         }
         readBytes += growthBytes;
         memory.addBytes(growthBytes);
+    }
+
+    private boolean tryAdmitReads(long byteCount) {
+        if (memory.mayRetain(byteCount)) {
+            return true;
+        }
+        if (excessReadBytes + byteCount > MAX_EXCESS_READ_BYTES || !memory.mayRetainBeyondShare(byteCount)) {
+            return false;
+        }
+        excessReadBytes += byteCount;
+        return true;
     }
 
     /** Returns whether a query sees the statement at {@code statementIndex}. */

@@ -149,6 +149,11 @@ public final class MemoryContext implements AutoCloseable {
         return client == null || client.mayRetain(getPoolRoot().getUsedBytes(), byteCount);
     }
 
+    /** As {@link #mayRetain} with a higher limit, for a few bytes without which the work may fail. The caller bounds their sum. */
+    public boolean mayRetainBeyondShare(long byteCount) {
+        return client == null || client.mayRetainBeyondShare(byteCount);
+    }
+
     /** Throws 53000 unless this work may keep its memory for as long as its client is idle. Only its own thread may call it. */
     public void checkRetention() {
         if (client != null) {
@@ -178,14 +183,14 @@ public final class MemoryContext implements AutoCloseable {
         void close();
     }
 
-    /** Begins a wait of this work for its client. */
-    public Suspension suspendForClient() {
-        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), false);
+    /** Begins a wait of this work for its client. {@code mayStall} is whether {@link #runStalled} follows if the wait is long. */
+    public Suspension suspendForClient(boolean mayStall) {
+        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), false, mayStall);
     }
 
     /** Begins a wait of this work for other work. */
     public Suspension suspendInQueue() {
-        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), true);
+        return client == null ? () -> {} : client.suspendWork(getPoolRoot().getUsedBytes(), true, false);
     }
 
     /** Sets whether the work is likely to be short, so that it may pass larger waiters while it is of moderate size. */

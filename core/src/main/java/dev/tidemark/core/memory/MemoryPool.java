@@ -64,6 +64,9 @@ public final class MemoryPool {
     /** What large contexts hold beyond {@link #idleBytes} while they wait for their clients. */
     private final AtomicLong inactiveBytes = new AtomicLong();
 
+    /** The part of {@link #inactiveBytes} that joins {@link #stalledBytes} if its clients stay idle. */
+    private final AtomicLong stallingBytes = new AtomicLong();
+
     /** What large contexts hold while their sessions wait for a permit, or for memory in another context. */
     private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -177,6 +180,11 @@ public final class MemoryPool {
     /** Returns the most that large work may keep while its clients are idle: a quarter of what the sessions leave. */
     private long getMaxIdleBytes() {
         return (capacityBytes - guaranteedBytes.get()) / 4;
+    }
+
+    /** Returns the memory of idle clients whose work ends if it blocks a waiter. */
+    private long getReclaimableBytes() {
+        return stalledBytes.get() + stallingBytes.get();
     }
 
     private boolean isSmallWithRoom(long heldBytes, long byteCount) {
@@ -320,9 +328,19 @@ public final class MemoryPool {
         }
 
         boolean mayRetain(long heldBytes, long byteCount) {
-            long otherBytes = idleBytes.get() + inactiveBytes.get() - retainedBytes;
-            return isSmallWithRoom(heldBytes, byteCount)
-                    || (hasRoomFor(heldBytes, byteCount) && otherBytes <= getMaxIdleBytes());
+            boolean hasRoom = hasRoomFor(heldBytes, byteCount)
+                    || usedBytes.get() + byteCount
+                            <= Math.min(largeLimitBytes, getScarceBytes() + getReclaimableBytes());
+            return isSmallWithRoom(heldBytes, byteCount) || (hasRoom && getOtherIdleBytes() <= getMaxIdleBytes());
+        }
+
+        boolean mayRetainBeyondShare(long byteCount) {
+            return usedBytes.get() + byteCount <= capacityBytes && getOtherIdleBytes() <= 2 * getMaxIdleBytes();
+        }
+
+        /** Returns what other work holds while its clients are idle, and no waiter can reclaim. */
+        private long getOtherIdleBytes() {
+            return idleBytes.get() + inactiveBytes.get() - getReclaimableBytes() - retainedBytes;
         }
 
         /** Returns the size up to which a context may take memory that it can do without. */
@@ -349,15 +367,18 @@ public final class MemoryPool {
             setRetainedBytes(ownBytes);
         }
 
-        MemoryContext.Suspension suspendWork(long heldBytes, boolean isQueued) {
+        MemoryContext.Suspension suspendWork(long heldBytes, boolean isQueued, boolean mayStall) {
             AtomicLong totalBytes = isQueued ? queuedBytes : inactiveBytes;
             long byteCount = roundToGranule(heldBytes) - retainedBytes;
             if (roundToGranule(heldBytes) <= SMALL_BYTES || byteCount <= 0 || suspended.getAndSet(true)) {
                 return () -> {};
             }
+            long ownStallingBytes = mayStall ? byteCount : 0;
+            stallingBytes.addAndGet(ownStallingBytes);
             totalBytes.addAndGet(byteCount);
             return () -> {
                 totalBytes.addAndGet(-byteCount);
+                stallingBytes.addAndGet(-ownStallingBytes);
                 suspended.set(false);
             };
         }

@@ -141,11 +141,27 @@ class MemoryPoolTest {
     void idleSessionsRetainOptionalMemoryOnlyWithinTheirShare() {
         MemoryContext idle = openContext(0);
         idle.addBytes(17 * MEBIBYTE);
-        try (MemoryContext.Suspension _ = idle.suspendForClient()) {
+        try (MemoryContext.Suspension _ = idle.suspendForClient(false)) {
             assertThat(openContext(0).mayRetain(MEBIBYTE)).isFalse();
             assertThat(openContext(0).mayRetain(MemoryPool.SMALL_BYTES)).isTrue();
         }
         assertThat(openContext(0).mayRetain(MEBIBYTE)).isTrue();
+    }
+
+    @Test
+    void idleCursorsLeaveOptionalMemoryToOpenTransactions() {
+        MemoryContext cursors = openContext(0);
+        cursors.addBytes(40 * MEBIBYTE);
+        MemoryContext transaction = openContext(0);
+        try (MemoryContext.Suspension _ = cursors.suspendForClient(true)) {
+            assertThat(transaction.mayRetain(MEBIBYTE)).isTrue();
+        }
+        cursors.runStalled(blocksWaiter -> {
+            assertThat(blocksWaiter.getAsBoolean()).isFalse();
+            assertThat(transaction.mayRetain(MEBIBYTE)).isTrue();
+            assertThat(transaction.mayRetain(17 * MEBIBYTE)).isFalse();
+        });
+        assertThat(transaction.mayRetain(MEBIBYTE)).isFalse();
     }
 
     private CompletableFuture<?> startWaiter(MemoryContext context, long byteCount) {

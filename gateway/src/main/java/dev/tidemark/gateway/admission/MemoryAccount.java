@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
+import java.util.function.Supplier;
 
 /**
  * The memory of one session outside its {@link WorkAccount}: the connection, large messages, queued statements, prepared statements,
@@ -24,13 +25,19 @@ public final class MemoryAccount {
 
     private final MemoryContext context;
     private final long maxInputBytes;
+    private Supplier<Cancellation> cancellation = () -> NEVER_CANCELLED;
     private long usedBytes;
     private long reservedBytes;
 
     public MemoryAccount(Admission admission) {
-        context = admission.memory().openContext(() -> NEVER_CANCELLED, admission.maxWaitMillis());
+        context = admission.memory().openContext(() -> cancellation.get(), admission.maxWaitMillis());
         context.addBytes(SESSION_BYTES);
         maxInputBytes = admission.memory().getCapacityBytes() / 16 * 5 + MemoryPool.SMALL_BYTES;
+    }
+
+    /** Sets what ends a wait for memory. {@code supplier} is called only if the account waits, and then repeatedly. */
+    public void setCancellation(Supplier<Cancellation> supplier) {
+        cancellation = supplier;
     }
 
     /** Returns the context for memory that does not count toward the session's limit on input. */

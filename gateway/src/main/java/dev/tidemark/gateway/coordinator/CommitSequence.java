@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.TooLargeException;
@@ -135,6 +136,10 @@ final class CommitSequence {
     /** {@code isStarted} is whether the workspace has read at a snapshot that includes every acknowledged transaction. */
     private RoundResult commitWorkspace(Workspace workspace, int endIndex, boolean isStarted) {
         List<Boundary> boundaries = listBoundaries(endIndex);
+        if (!isStarted && callsSleep(workspace.getLive())) {
+            // The sequencer does not sleep for the rows that it folds in, so those must all be concurrent writes.
+            workspace.moveTo(services.snapshots().refreshSnapshot(state.getCancellation()));
+        }
         try {
             return new CommitRound(services, state, workspace, boundaries, null).run();
         } catch (Workspace.PlanChangedException e) {
@@ -161,6 +166,15 @@ final class CommitSequence {
             }
             throw e;
         }
+    }
+
+    private static boolean callsSleep(LiveTransaction live) {
+        for (LiveStatement statement : live.getStatements()) {
+            if (statement.getPlan() instanceof ExecutablePlan plan && plan.callsSleep() && plan.readsTables()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasFailedStatement(LiveTransaction live) {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
@@ -41,6 +42,9 @@ final class Session implements AutoCloseable {
     private final QueryProtocol queries;
     private final Runnable interruptCheck = this::checkInterrupts;
     private boolean inPipeline;
+    /** Whether the session reads a message while no statement timer runs. */
+    private boolean isReadUntimed;
+
     private boolean skippingToSync;
     /** Whether a Flush waits for a deferred error, which is sent once the input that has arrived is handled. */
     private boolean isFlushPending;
@@ -77,6 +81,7 @@ final class Session implements AutoCloseable {
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
+        memory.setCancellation(this::prepareMemoryWait);
     }
 
     /** Serves messages until a {@link ConnectionClosedException} ends the session. */
@@ -113,9 +118,10 @@ final class Session implements AutoCloseable {
 
     private FrontendMessage readMessage() {
         if (!inPipeline) {
-            return reader.readMessage(interruptCheck);
+            return readUntimedMessage();
         }
-        FrontendMessage message = reader.hasMessage() ? reader.readMessage(interruptCheck) : awaitRestOfPipeline();
+        FrontendMessage message =
+                reader.hasMessage() ? reader.readMessageOutsideCopy(interruptCheck) : awaitRestOfPipeline();
         if (message != Signal.SYNC && expectsReady(message)) {
             // If an earlier Execute fails, this Query is skipped like any other message before Sync.
             machine.flushResults();
@@ -130,9 +136,36 @@ final class Session implements AutoCloseable {
         }
         machine.commitReadDependentWrites();
         activity.stopTimer();
-        FrontendMessage message = reader.readMessage(interruptCheck);
+        FrontendMessage message = readUntimedMessage();
         activity.startStatementTimer(settings.getValues().statementTimeoutMillis());
         return message;
+    }
+
+    private FrontendMessage readUntimedMessage() {
+        isReadUntimed = true;
+        try {
+            return reader.readMessageOutsideCopy(interruptCheck);
+        } finally {
+            isReadUntimed = false;
+        }
+    }
+
+    /** A message that waits for memory has started its statement, so a timeout or a cancel request ends the wait. */
+    private Cancellation prepareMemoryWait() {
+        if (isReadUntimed) {
+            isReadUntimed = false;
+            if (inPipeline) {
+                activity.startStatementTimer(settings.getValues().statementTimeoutMillis());
+            } else {
+                beginPipeline();
+            }
+        }
+        return activity.getCancellation();
+    }
+
+    private void beginPipeline() {
+        inPipeline = true;
+        activity.beginPipeline(settings.getValues().statementTimeoutMillis());
     }
 
     private void handleMessage(FrontendMessage message) {
@@ -143,8 +176,7 @@ final class Session implements AutoCloseable {
             return;
         }
         if (!inPipeline && message != Signal.FLUSH) {
-            inPipeline = true;
-            activity.beginPipeline(settings.getValues().statementTimeoutMillis());
+            beginPipeline();
         }
         switch (message) {
             case FrontendMessage.Parse parse -> queries.handleParse(parse);

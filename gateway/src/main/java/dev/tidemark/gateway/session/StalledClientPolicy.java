@@ -39,8 +39,8 @@ record StalledClientPolicy(WorkAccount work, MemoryContext inputMemory, MessageR
         boolean isInRequest = !activity.getPhase().isIdle() || reader.isReceivingLargeMessage();
         boolean mayBlockOthers = isInRequest || work.hasOpenLargeResult();
         boolean isReceived;
-        try (MemoryContext.Suspension _ = work.getMemory().suspendForClient();
-                MemoryContext.Suspension _ = inputMemory.suspendForClient()) {
+        try (MemoryContext.Suspension _ = work.getMemory().suspendForClient(mayBlockOthers);
+                MemoryContext.Suspension _ = inputMemory.suspendForClient(mayBlockOthers)) {
             isReceived = isReceivedWithin.test(mayBlockOthers ? STALL_TIMEOUT_MILLIS : FrontendConnection.NO_TIMEOUT);
         }
         if (!isReceived) {

@@ -61,6 +61,15 @@ public final class MessageReader {
 
     /** Blocks for the next message. {@code interruptCheck} runs before each wait, and throws to end it. */
     public FrontendMessage readMessage(Runnable interruptCheck) {
+        return readMessage(interruptCheck, false);
+    }
+
+    /** As {@link #readMessage(Runnable)}, but CopyData is returned empty. The rest of a failed COPY then needs no memory and cannot fail. */
+    public FrontendMessage readMessageOutsideCopy(Runnable interruptCheck) {
+        return readMessage(interruptCheck, true);
+    }
+
+    private FrontendMessage readMessage(Runnable interruptCheck, boolean skipsCopyData) {
         memory.releaseBytes(handledMessageBytes);
         memory.getContext().addBytes(-handledMessageBytes);
         handledMessageBytes = 0;
@@ -78,11 +87,14 @@ public final class MessageReader {
                     SqlState.PROTOCOL_VIOLATION,
                     "invalid frontend message with type %d and length %d".formatted(type, length));
         }
+        if (skipsCopyData && type == 'd') {
+            skipMessage(length);
+            return new FrontendMessage.CopyData(new byte[0]);
+        }
         try {
             reserveMemory(length);
         } catch (SqlException e) {
-            input.get();
-            bytesToSkip = length;
+            skipMessage(length);
             return MessageDecoder.createInvalid(type, e.getError());
         }
         lastMessageBytes = 1 + length;
@@ -137,6 +149,11 @@ public final class MessageReader {
                 && decoder.decodeMessage((byte) 'E', input.slice(input.position() + HEADER_BYTES, bodyBytes))
                         instanceof FrontendMessage.Execute execute
                 && execute.portalName().equals(portalName);
+    }
+
+    private void skipMessage(int length) {
+        input.get();
+        bytesToSkip = length;
     }
 
     private void reserveMemory(int length) {

@@ -1,11 +1,13 @@
 package dev.tidemark.gateway.admission;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryPool;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Random;
@@ -33,6 +35,19 @@ class CapacityPoolTest {
             users.forEach(CompletableFuture::join);
         }
         pool.acquire(CAPACITY, new Cancellation());
+    }
+
+    @Test
+    void waiterCountsInTheMemoryPool() {
+        MemoryPool memory = new MemoryPool(1 << 20);
+        CapacityPool pool = new CapacityPool("units", 1, 600_000, memory, new SimpleMeterRegistry());
+        pool.acquire(1, new Cancellation());
+        CompletableFuture<?> waiter =
+                CompletableFuture.runAsync(() -> pool.acquire(1, new Cancellation()), Thread::startVirtualThread);
+        waitUntil(() -> memory.getUsedBytes() > 0);
+        pool.release(1);
+        waiter.join();
+        assertThat(memory.getUsedBytes()).isZero();
     }
 
     private static void usePool(CapacityPool pool, AtomicInteger usedCount, Random random, Executor threads) {

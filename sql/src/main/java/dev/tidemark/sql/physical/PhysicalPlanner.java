@@ -218,7 +218,7 @@ public final class PhysicalPlanner {
         if (hasIndexedAmbiguousExtreme(aggregate, input)) {
             return planRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), keyColumns, false);
         }
-        if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan)) {
+        if (!(input.source() instanceof Plan.Scan scan) || isPrimaryKeyScan(scan) || Plans.callsSleep(aggregate)) {
             return new PhysicalPlan.Aggregate(
                     keyColumns.isEmpty() && !PlanAnalysis.isConstant(aggregate)
                             ? planCounted(aggregate.input(), findSummedColumns(aggregate))

@@ -18,6 +18,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cached plans, large values and idle clients neither stop a node nor starve its other sessions. */
 class MemoryBoundsTest extends SingleNodeFixture {
@@ -124,6 +126,33 @@ class MemoryBoundsTest extends SingleNodeFixture {
             assertThat(executeForOutcome(session, "BEGIN", declaration, "FETCH 1 FROM wide"))
                     .isEqualTo(SUCCESS);
         }
+    }
+
+    /** The idle session holds more than the share of open transactions. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DECLARE wide%d CURSOR FOR SELECT repeat(n::text, 2000000) FROM generate_series(1, 1) n",
+                "INSERT INTO drafts SELECT %d * 20000 + n, md5(n::text) FROM generate_series(1, 20000) n"
+            })
+    void idleSessionCausesNoConflictOnUnreadRows(String idleStatement) throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE drafts (id int PRIMARY KEY, body text)",
+                "CREATE TABLE pages (id int PRIMARY KEY)",
+                "INSERT INTO pages SELECT generate_series(1, 3000)");
+        List<Connection> sessions = openConnections(2);
+        executeAll(sessions.getFirst(), "BEGIN");
+        for (int index = 0; index < 60 && readUsedMemoryBytes() < 95 << 20; index++) {
+            executeAll(sessions.getFirst(), idleStatement.formatted(index));
+        }
+        executeAll(connection, "BEGIN");
+        for (int id = 1; id < 1_000; id++) {
+            executeAll(connection, "SELECT id FROM pages WHERE id = " + id);
+        }
+        executeAll(sessions.getLast(), "DELETE FROM pages WHERE id = 2999");
+        assertThat(executeForOutcome(connection, "INSERT INTO drafts VALUES (-1, '')", "COMMIT"))
+                .isEqualTo(SUCCESS);
     }
 
     /** Each cursor keeps the transaction's changes as they were when it was declared. */
