@@ -5,9 +5,11 @@ Found by the history checker, on three nodes that saturated three cores, as the 
 - **Symptom.** A transaction ran an INSERT under `SET LOCAL statement_timeout = 3` in a savepoint. The transaction ended with that timeout's 57014 after 1.4 s,
   although the client repeats a ROLLBACK TO SAVEPOINT that times out. The report did not say which statement got it. It happened once in about 1,300 interrupted statements.
 - **Cause.** The [timer's race](bug-k242-cancellation-fails-next-statement.md): its thread was suspended between a timeout's expiry and the cancellation.
-  A patched build shows that this gives the symptom, and we found no other cause. The original failure itself did not repeat.
-- **Fix.** The timer cancels only while its timeout is the session's current one.
-- **Tests.** `SessionActivityTest`. For the history checker this error is a violation again.
+  A patched build shows that this gives the symptom. The original failure itself did not repeat.
+- **Second cause,** found by the independent tester of clients, a model. Within a pipeline, a statement's timer ran on while the next statement was planned,
+  even after ROLLBACK TO or SET had removed the timeout. The checker sends those commands alone, so this is not what it saw.
+- **Fix.** The timer cancels only while its timeout is the session's current one. The first message after an Execute starts a new timer, and forgets an expiry that its statement outlasted.
+- **Tests.** `SessionActivityTest` and `InterruptTest.removedTimeoutDoesNotCancelThePlanningOfTheNextStatement`. For the history checker this error is a violation again.
 
 A script with such transactions ran on one node and three cores:
 

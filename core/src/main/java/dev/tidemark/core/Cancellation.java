@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The cancellation state of one statement at a time. Any thread may cancel; the threads that run the statement poll or wait. */
@@ -12,7 +13,7 @@ public final class Cancellation {
     private static final int STEPS_PER_POLL = 4;
 
     private final Set<CompletableFuture<?>> waiters = ConcurrentHashMap.newKeySet(1);
-    private volatile @Nullable SqlError reason;
+    private final AtomicReference<@Nullable SqlError> reason = new AtomicReference<>();
     private final @Nullable WorkBudget budget;
 
     public Cancellation() {
@@ -25,10 +26,10 @@ public final class Cancellation {
     }
 
     public void cancel(SqlError error) {
-        reason = error;
+        reason.set(error);
         for (CompletableFuture<?> waiter : waiters) {
             // The statement can end during this loop, and a waiter from after the reset belongs to the next one.
-            if (reason instanceof SqlError current) {
+            if (reason.get() instanceof SqlError current) {
                 waiter.completeExceptionally(SqlException.createAbort(current));
             }
         }
@@ -36,15 +37,20 @@ public final class Cancellation {
 
     /** Ends the cancellation, for the next statement of a session. Cursors and dataflows of earlier ones can then continue. */
     public void reset() {
-        reason = null;
+        reason.set(null);
+    }
+
+    /** As {@link #reset}, but only if the cancellation has the reason {@code expected}. */
+    public void resetReason(SqlError expected) {
+        reason.compareAndSet(expected, null);
     }
 
     public boolean isCancelled() {
-        return reason != null;
+        return reason.get() != null;
     }
 
     public void throwIfCancelled() {
-        SqlError error = reason;
+        SqlError error = reason.get();
         if (error != null) {
             throw SqlException.createAbort(error);
         }

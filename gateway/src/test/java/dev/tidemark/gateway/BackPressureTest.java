@@ -125,7 +125,8 @@ class BackPressureTest extends GatewayFixture {
         String largeQuery = "SELECT length('" + "x".repeat(200_000) + "')";
         try (MemoryContext _ = fillSmallPool()) {
             waiting.addMessage('Q', largeQuery).send();
-            waitUntil(() -> smallPool.getWaiterCount() == 1);
+            waitUntil(() -> !client.queryRow("SELECT state FROM tidemark.sessions WHERE node_id = 2")
+                    .equals("idle"));
             waiting.sendCancelRequest(small.getPort(), 0);
             assertThat(waiting.readUntilReady()).isEqualTo("E(57014) Z(I)");
 
@@ -152,6 +153,7 @@ class BackPressureTest extends GatewayFixture {
     private MemoryContext fillSmallPool() {
         MemoryContext context = smallPool.openNonBlockingContext();
         context.addBytes(POOL_BYTES);
+        context.checkRetention();
         return context;
     }
 

@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -81,6 +82,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     final CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
     volatile boolean ready = true;
     volatile Topology topology = Topology.UNINITIALIZED;
+    volatile long catalogDelayMillis;
 
     /** The failure of the next commit, after its statements have been evaluated. */
     volatile @Nullable SqlState commitFailure;
@@ -114,6 +116,10 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
 
     @Override
     public Catalog refreshCatalog(Cancellation cancellation) {
+        if (catalogDelayMillis > 0) {
+            cancellation.await(new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, catalogDelayMillis, TimeUnit.MILLISECONDS));
+        }
         cachedCatalog = catalog;
         return catalog;
     }

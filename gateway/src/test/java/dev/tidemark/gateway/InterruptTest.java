@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InterruptTest extends GatewayFixture {
     private static final String BLOCKING_UPDATE = formatUpdate(FakeCoordinator.BLOCKING_KEY);
@@ -42,6 +44,21 @@ class InterruptTest extends GatewayFixture {
         assertThat(client.runQuery("COPY t FROM STDIN")).isEqualTo("G E(57014) Z(I)");
         assertThat(client.runQuery("SET statement_timeout = 0;" + formatUpdate(1)))
                 .isEqualTo("C(SET) C(UPDATE 1) Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK TO attempt", "SET LOCAL statement_timeout = 0"})
+    void removedTimeoutDoesNotCancelThePlanningOfTheNextStatement(String removal) {
+        client.runQuery("BEGIN; SAVEPOINT attempt");
+        coordinator.catalogDelayMillis = 400;
+        String transcript;
+        do {
+            // The removal itself may time out on a slow machine.
+            transcript = client.addStatements("ROLLBACK TO attempt", "SET LOCAL statement_timeout = 200", removal)
+                    .addParse("", "INSERT INTO t VALUES (1, $1)")
+                    .sync();
+        } while (transcript.endsWith("E(57014) Z(E)") && !transcript.matches("(.*C\\(){3}.*"));
+        assertThat(transcript).endsWith("Z(T)");
     }
 
     @Test

@@ -1,9 +1,6 @@
 package dev.tidemark.core.memory;
 
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +80,7 @@ public final class MemoryPool {
     private final AtomicLong smallBytes = new AtomicLong();
 
     private final AtomicLong sequence = new AtomicLong();
-    private final AtomicLong refusalCount = new AtomicLong();
+    private final Refusals refusals;
     private final AtomicInteger waiterCount = new AtomicInteger();
     private final AtomicReference<@Nullable Priority> priority = new AtomicReference<>();
     private final NavigableSet<Waiter> waiters = new ConcurrentSkipListSet<>(Waiter.ARRIVAL_ORDER);
@@ -98,7 +95,7 @@ public final class MemoryPool {
 
     public MemoryPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-
+        refusals = new Refusals(capacityBytes);
         overloadBytes = capacityBytes / 4 * 3;
         largeLimitBytes = capacityBytes / 8 * 7;
         bypass = new BypassQueue(capacityBytes - largeLimitBytes);
@@ -154,7 +151,7 @@ public final class MemoryPool {
     }
 
     public long getRefusalCount() {
-        return refusalCount.get();
+        return refusals.getCount();
     }
 
     /** Returns the usage above which large contexts wait. */
@@ -253,16 +250,6 @@ public final class MemoryPool {
         }
     }
 
-    private SqlException createRefusal(String reason) {
-        refusalCount.incrementAndGet();
-        return SqlException.createAbort(SqlError.of(
-                        SqlState.INSUFFICIENT_RESOURCES,
-                        "the node is overloaded: other work holds most of its %d MiB for statements"
-                                .formatted(capacityBytes >> 20))
-                .withDetail(reason)
-                .withHint("Retry when fewer large statements, open transactions or unread results hold memory."));
-    }
-
     private static long roundToGranule(long byteCount) {
         return Math.max(0, byteCount) & -GRANULE_BYTES;
     }
@@ -358,7 +345,7 @@ public final class MemoryPool {
                 // One large transaction may exceed the limit, unless the others hold much.
                 if (otherBytes + ownBytes > limitBytes
                         && otherBytes + ownBytes - Math.max(ownBytes, largestBytes) > getMaxIdleBytes() / 2) {
-                    throw createRefusal("Open transactions and unread results hold their whole share.");
+                    throw refusals.createRefusal("Open transactions and unread results hold their whole share.");
                 }
                 if (ownBytes > Math.max(largestBytes, getMaxIdleBytes() / 2)) {
                     largeIdleClient.set(this);
@@ -450,14 +437,11 @@ public final class MemoryPool {
             }
             long requiredBytes = heldBytes + pendingBytes;
             if (requiredBytes > largeLimitBytes) {
-                throw SqlException.createAbort(SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
-                        .withDetail(
-                                "The statement or its transaction needs more than " + (largeLimitBytes >> 20) + " MiB.")
-                        .withHint("Select or write fewer rows, or compute smaller values."));
+                throw Refusals.createOutOfMemory(largeLimitBytes);
             }
             if (maxWaitNanos == 0) {
                 if (!tryGrant(context, pendingBytes, getGrowthLimitBytes())) {
-                    throw createRefusal("A shared thread cannot wait for memory.");
+                    throw refusals.createRefusal("A shared thread cannot wait for memory.");
                 }
                 return;
             }
@@ -552,13 +536,13 @@ public final class MemoryPool {
                 }
                 long stalledNanos = System.nanoTime() - progressNanos;
                 if (waiter.evicted) {
-                    throw createRefusal("An older statement needs the memory of this one.");
+                    throw refusals.createRefusal("An older statement needs the memory of this one.");
                 }
                 if (isQueueFull && !isFirst) {
-                    throw createRefusal("The queue of statements that wait for memory is full.");
+                    throw refusals.createRefusal("The queue of statements that wait for memory is full.");
                 }
                 if (stalledNanos >= (hasPriority ? Math.min(maxWaitNanos, MAX_PRIORITY_WAIT_NANOS) : maxWaitNanos)) {
-                    throw createRefusal("The queue of statements that wait for memory did not advance.");
+                    throw refusals.createRefusal("The queue of statements that wait for memory did not advance.");
                 }
                 if (hasPriority) {
                     evictWaiters(waiter);

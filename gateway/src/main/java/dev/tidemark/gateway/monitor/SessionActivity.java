@@ -214,10 +214,17 @@ public final class SessionActivity {
         }
     }
 
+    /** As {@link #startStatementTimer}, and forgets a timeout that expired too late to end the previous statement. */
+    public void startNextStatementTimer(long timeoutMillis) {
+        stopTimer();
+        cancellation.resetReason(STATEMENT_TIMEOUT);
+        startStatementTimer(timeoutMillis);
+    }
+
     /** The timer's thread may get here after the statement has ended. */
     private void expireStatement(Timeout expired) {
         synchronized (timeoutLock) {
-            if (expired.equals(timeout)) {
+            if (expired.equals(timeout) && !cancellation.isCancelled()) {
                 cancel(STATEMENT_TIMEOUT);
             }
         }

@@ -37,6 +37,7 @@ final class QueryProtocol {
     private final StatementPreparer preparer;
     private final StatementExecutor executor;
     private final SplitRequestGuard splitRequests;
+    private boolean isTimerOfExecutedStatement;
 
     QueryProtocol(
             GatewayServices services,
@@ -58,6 +59,7 @@ final class QueryProtocol {
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
     void handleQuery(String text) {
+        restartTimerAfterExecution();
         store.closePortal("");
         store.removeStatement("");
         preparer.prepareQuery(
@@ -76,9 +78,13 @@ final class QueryProtocol {
         portal.setDescription(Portal.Description.IF_ROWS);
         executePortal(portal, 0, position);
         writer.getOutput().flushIfFull();
+        if (position == Position.INSIDE_QUERY) {
+            restartTimerAfterExecution();
+        }
     }
 
     void handleParse(FrontendMessage.Parse parse) {
+        restartTimerAfterExecution();
         if (parse.statementName().isEmpty()) {
             store.removeStatement("");
         }
@@ -89,6 +95,7 @@ final class QueryProtocol {
     }
 
     void handleBind(FrontendMessage.Bind bind) {
+        restartTimerAfterExecution();
         PreparedStatement statement = store.getStatement(bind.statementName());
         resources.settings().bindStatement(statement.getVisibleText());
         preparer.revalidatePlan(statement);
@@ -102,6 +109,7 @@ final class QueryProtocol {
     }
 
     void handleDescribe(FrontendMessage.Describe describe) {
+        restartTimerAfterExecution();
         if (describe.target() == Target.STATEMENT) {
             PreparedStatement statement = store.getStatement(describe.name());
             List<ResultColumn> columns = pinColumns(resolveFetch(resolveExecute(statement)));
@@ -144,6 +152,7 @@ final class QueryProtocol {
     }
 
     void handleExecute(FrontendMessage.Execute execute) {
+        restartTimerAfterExecution();
         Portal portal = store.getPortal(execute.portalName());
         if (!portal.awaitsDescription()) {
             refreshUnpinnedColumns(portal);
@@ -154,9 +163,21 @@ final class QueryProtocol {
     private void executePortal(Portal portal, int maxRowCount, Position position) {
         splitRequests.checkExecution(portal);
         executor.executePortal(portal, maxRowCount, position);
+        isTimerOfExecutedStatement = true;
+    }
+
+    /** The next statement is planned under its own timeout, which the previous one may have changed or used up. */
+    private void restartTimerAfterExecution() {
+        if (isTimerOfExecutedStatement) {
+            isTimerOfExecutedStatement = false;
+            resources
+                    .activity()
+                    .startNextStatementTimer(resources.settings().getValues().statementTimeoutMillis());
+        }
     }
 
     void endPipeline() {
+        isTimerOfExecutedStatement = false;
         splitRequests.endPipeline();
     }
 

@@ -34,6 +34,15 @@ class SessionActivityTest {
             assertThat(activity.getCancellation().isCancelled()).isFalse();
             timeouts.getLast().task().run(timeouts.getLast());
             assertThat(activity.getCancellation().isCancelled()).isTrue();
+
+            activity.startNextStatementTimer(TimeUnit.HOURS.toMillis(1));
+            assertThat(activity.getCancellation().isCancelled()).isFalse();
+            activity.cancelStatement();
+            timeouts.getLast().task().run(timeouts.getLast());
+            activity.startNextStatementTimer(0);
+            assertThat(activity.getCancellation().isCancelled())
+                    .as("after a cancel request")
+                    .isTrue();
         } finally {
             timer.stop();
         }

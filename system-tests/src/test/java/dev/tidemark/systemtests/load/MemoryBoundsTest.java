@@ -147,7 +147,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
             executeAll(sessions.getFirst(), idleStatement.formatted(index));
         }
         executeAll(connection, "BEGIN");
-        for (int id = 1; id < 1_000; id++) {
+        for (int id = 1; id < 1_500; id++) {
             executeAll(connection, "SELECT id FROM pages WHERE id = " + id);
         }
         executeAll(sessions.getLast(), "DELETE FROM pages WHERE id = 2999");
