@@ -6,6 +6,6 @@
 
 **Cause.** Workers had discarded outcomes under lost retention records, which the surviving log still counted as retained.
 
-**Fix.** A worker refuses the rollback if it may have discarded an outcome at or after the surviving log's expiry. That widens what remains of K65. From reading, a gap remains for an id whose time is ahead of its commit, as from a client with a fast clock. Advancing the log's expiry after an override would close it and allow the rollback; that was not tried.
+**Fix.** A worker refuses the rollback if it may have discarded an outcome at or after the surviving log's expiry. It prefers a [retained checkpoint](bug-k65-workers-ahead-of-log.md#lost-entries-that-discarded-data), which has every outcome. From reading, without one a gap remains for an id whose time is ahead of its commit, as from a client with a fast clock. Advancing the log's expiry after an override would close it and allow the rollback; that was not tried.
 
 **Test.** `CheckpointRollbackTest.refusesIfOutcomesThatTheSurvivingLogRetainsHaveExpired`.

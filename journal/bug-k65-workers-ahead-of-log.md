@@ -11,8 +11,25 @@ no partition served again.
 **Rejected.** Continuing the log from the workers' state would lose less. But partitions stop at different timestamps, and workers store neither
 sequences nor session fences, so no consistent state of the log follows from them.
 
-**Remaining.** A worker cannot return to a timestamp whose data it has discarded: beyond the history retention, or before a dropped table or a purge.
-It keeps the files and says so. Unless the log still starts at timestamp 0 or another replica can return, the cluster needs a backup.
+## Lost entries that discarded data
 
-**Tests.** `ForceRejoinTest`, and `CheckpointRollbackTest`, which compares with a replica that never had the later entries. Its
-`returnsToATimestampBeforeItsHistoryIsExpectedToFail` shows what remains.
+The first fix failed if the lost entries had passed the history retention, expired or purged outcomes, or dropped a table. So it failed whenever the
+surviving replica had been down for over a minute.
+
+- Heartbeats tell the workers where each log replica ends. `RetainedCheckpoints` keeps the newest checkpoint before each end, as hard links, and the
+  partition replays the surviving log from it. Holding `since` back instead would grow without bound while a replica is down.
+- A new leader allows no truncation until every partition is served, because a reported checkpoint may be a lost one.
+- The first attempt failed on a cluster whose survivor was paused. When it resumed, it installed a snapshot from its socket buffer, which replaced the log
+  that the retained checkpoints needed. The leader now sends a snapshot only to a follower that has just answered.
+- A log can also end where no replica has reported: at a corrupt entry, or just after a snapshot. That is seconds before the workers' checkpoints, so only a
+  drop was an obstacle. `DroppedTables` keeps a dropped table in the checkpoints until `since` passes it.
+- A purge has been a series of transactions since K30, so it is rolled back like them.
+
+**Cost.** While a log replica is down, a worker's disk holds up to one more copy of its data. A drop frees its space only after the history retention.
+Heartbeats have one more component each way.
+
+**Remaining.** A log from an old copy of a disk ends at a time that no worker could foresee, so only unbounded history would cover it. The same holds for a partition
+whose every replica moved after the survivor went down, because the drained disks may be gone. If such a log ends before the workers' history, the cluster needs a backup.
+
+**Tests.** `ForceRejoinTest`, `ClusterControllerTest.newLeaderKeepsTheLogUntilEveryPartitionIsServed`, and `CheckpointRollbackTest`, which compares with a replica that
+never had the later entries. Its `returnsToATimestampBeforeItsHistoryIsExpectedToFail` shows what remains.

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +67,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
 
     /** The version of the last topology that the supervisors were reconciled with. No earlier one removes a replica. */
     private volatile long reconciledVersion;
+
+    /** Empty until the controller has answered. */
+    private volatile Map<Integer, Long> logTimestampsByNodeId = Map.of();
 
     private Worker(
             WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters, boolean isDirectoryVerified)
@@ -132,6 +136,15 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         availableTopology = available;
     }
 
+    /** Sets the last timestamp of every log replica. Each partition keeps a checkpoint from before each of them. One thread calls it. */
+    public void updateLogTimestamps(Map<Integer, Long> reportedTimestamps) {
+        Map<Integer, Long> timestamps = new HashMap<>(reportedTimestamps);
+        // A new leader reports 0 for a replica that has sent it no heartbeat.
+        timestamps.replaceAll(
+                (nodeId, timestamp) -> Math.max(timestamp, logTimestampsByNodeId.getOrDefault(nodeId, 0L)));
+        logTimestampsByNodeId = timestamps;
+    }
+
     public List<PartitionStatus> getPartitionStatuses() {
         long topologyVersion = reconciledVersion;
         return supervisors.values().stream()
@@ -181,6 +194,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();
+                if (!logTimestampsByNodeId.isEmpty()) {
+                    replica.advanceRetainedCheckpoints(logTimestampsByNodeId);
+                }
             }
         } catch (Throwable e) {
             FailStop.halt("maintenance of " + context.directory() + " failed", e);

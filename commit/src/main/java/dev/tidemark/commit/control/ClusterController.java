@@ -64,6 +64,9 @@ public final class ClusterController {
     /** Log replicas keep the highest limit that they were ever given, while {@link #truncationTimestamp} can decrease. */
     private long maxTruncationTimestamp;
 
+    /** Until then, a reported checkpoint may hold entries that an override has lost, and its replica may return to an earlier one. */
+    private boolean hasBeenAvailable;
+
     private boolean available;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
@@ -114,7 +117,20 @@ public final class ClusterController {
                 topology.version() > heartbeat.topologyVersion() ? topology : null,
                 truncationTimestamp,
                 available,
-                log.getReplicas().contains(heartbeat.node().address()));
+                log.getReplicas().contains(heartbeat.node().address()),
+                collectLogTimestamps(topology, lastTimestamp));
+    }
+
+    /** The leader's own {@code lastTimestamp} is current, so a worker retains a checkpoint before this replica is truncated up to it. */
+    private Map<Integer, Long> collectLogTimestamps(Topology topology, long lastTimestamp) {
+        Map<Integer, Long> timestampsByNodeId = new TreeMap<>();
+        for (Node node : topology.listNodes(Role.LOG)) {
+            Receipt receipt = receipts.get(node.id());
+            long reportedTimestamp = receipt == null ? 0 : receipt.heartbeat().logTimestamp();
+            timestampsByNodeId.put(
+                    node.id(), node.address().equals(log.getAddress()) ? lastTimestamp : reportedTimestamp);
+        }
+        return timestampsByNodeId;
     }
 
     ClusterReport createReport() {
@@ -167,7 +183,9 @@ public final class ClusterController {
         NodeHealth health = assessHealth(state.topology());
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
-        truncationTimestamp = Truncation.computeTimestamp(state.topology(), health, logReplicas.size());
+        hasBeenAvailable |= available;
+        truncationTimestamp =
+                hasBeenAvailable ? Truncation.computeTimestamp(state.topology(), health, logReplicas.size()) : 0;
         maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
         if (mayChangeTopology) {
             advanceTopology(state.topology(), health);
@@ -202,6 +220,7 @@ public final class ClusterController {
             // An earlier leader may have allowed truncation up to any timestamp.
             maxTruncationTimestamp =
                     Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
+            hasBeenAvailable = false;
             receipts.clear();
             pausedGateways.clearProbes();
             renewalMillisByStageId.clear();

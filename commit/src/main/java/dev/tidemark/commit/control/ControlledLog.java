@@ -15,6 +15,8 @@ public interface ControlledLog {
 
     long getTerm();
 
+    NodeAddress getAddress();
+
     ClusterState getState();
 
     /** The future completes when {@link #getState} reflects {@code record}, or when the proposal has failed. */

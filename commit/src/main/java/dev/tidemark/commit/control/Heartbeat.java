@@ -2,6 +2,7 @@ package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.format.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param node the node as it is configured, which registers it, or its added roles
  * @param topologyVersion the version of the topology that the node knows
  * @param workerTopologyVersion the version that its worker has stored, which may be one that the log has lost
+ * @param logTimestamp the last timestamp that its log replica has applied, or 0 if it has none
  */
 public record Heartbeat(
         Topology.Node node,
         long topologyVersion,
         long workerTopologyVersion,
         List<PartitionStatus> partitions,
-        @Nullable GatewayStatus gateway) {
+        @Nullable GatewayStatus gateway,
+        long logTimestamp) {
     public static final long INTERVAL_MILLIS = 200;
 
     public Optional<PartitionStatus> findPartition(int partition) {
@@ -27,7 +30,7 @@ public record Heartbeat(
     }
 
     Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
-        return new Heartbeat(node, topologyVersion, workerTopologyVersion, newPartitions, gateway);
+        return new Heartbeat(node, topologyVersion, workerTopologyVersion, newPartitions, gateway, logTimestamp);
     }
 
     /**
@@ -38,6 +41,7 @@ public record Heartbeat(
      * @param truncationTimestamp the last timestamp that log replicas may discard
      * @param available whether every partition has a serving replica
      * @param isLogReplica whether the node is a member of the Raft group
+     * @param logTimestampsByNodeId the last {@link Heartbeat#logTimestamp} of each node with the log role, or 0 if this leader has none
      */
     public record Response(
             String logId,
@@ -46,5 +50,6 @@ public record Heartbeat(
             @Nullable Topology topology,
             long truncationTimestamp,
             boolean available,
-            boolean isLogReplica) {}
+            boolean isLogReplica,
+            Map<Integer, Long> logTimestampsByNodeId) {}
 }

@@ -89,7 +89,7 @@ class ClusterControllerTest {
     void refusesANodeThatReusesAnId() {
         SimulatedController cluster = startCluster(3, 3);
         Topology.Node duplicate = new Topology.Node(2, new NodeAddress("other", 1), EnumSet.allOf(Role.class));
-        assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, 0, List.of(), null)))
+        assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, 0, List.of(), null, 0)))
                 .hasMessageContaining("id 2 belongs to the node at node:2");
     }
 
@@ -112,6 +112,20 @@ class ClusterControllerTest {
         cluster.nodes.get(2).running = false;
         cluster.runFor(SimulatedController.DOWN_TIMEOUT.multipliedBy(2));
         assertThat(cluster.truncationTimestamp).isEqualTo(cluster.nodes.get(2).durableTimestamp);
+    }
+
+    @Test
+    void newLeaderKeepsTheLogUntilEveryPartitionIsServed() {
+        SimulatedController cluster = startCluster(3, 3);
+        cluster.leading = false;
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes.values().forEach(node -> node.lagMicros = 2 * PartitionStatus.MAX_LAG_MICROS);
+        cluster.leading = true;
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.truncationTimestamp).isZero();
+        cluster.nodes.get(1).lagMicros = 0;
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.truncationTimestamp).isPositive();
     }
 
     @Test

@@ -110,6 +110,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     @Override
+    public NodeAddress getAddress() {
+        return new NodeAddress("node", 1);
+    }
+
+    @Override
     public ClusterState getState() {
         return state;
     }
@@ -235,7 +240,8 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                     0,
                     topologyVersion,
                     statuses,
-                    hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null));
+                    hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null,
+                    state.lastTimestamp()));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
                 truncationTimestamp =
                         controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();

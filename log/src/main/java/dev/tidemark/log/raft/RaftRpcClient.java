@@ -13,16 +13,20 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Message;
+import dev.tidemark.log.TermReport;
 import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.log.store.EntryId;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * Sends JRaft's requests over the {@link Transport}, which connects on demand. Entries travel on the replication lane,
@@ -93,25 +97,31 @@ final class RaftRpcClient implements RpcClient {
                 ? timeoutMillis + transferMillis
                 : request instanceof RequestVoteRequest ? VOTE_TIMEOUT_MILLIS : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS;
         AtomicBoolean isRegistered = new AtomicBoolean();
-        transport
-                .call(
-                        peer.address(),
-                        isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
-                        message,
-                        effectiveTimeoutMillis)
-                .whenComplete((response, failure) -> {
-                    peer.inFlightBytes().addAndGet(-sizeBytes);
-                    Message result = failure == null ? response.decodeMessage() : null;
-                    // JRaft's callback is not reentrant, so it must not run within this method.
-                    if (isAtTail
-                            && isRegistered.get()
-                            && result instanceof AppendEntriesResponse append
-                            && append.getSuccess()) {
-                        callback.complete(result, null);
-                    } else {
-                        callback.executor().execute(() -> callback.complete(result, failure));
-                    }
-                });
+        Supplier<CompletableFuture<RaftMessage>> sender = () -> transport.call(
+                peer.address(),
+                isReplication ? RaftMessage.REPLICATION_ENDPOINT : RaftMessage.ENDPOINT,
+                message,
+                effectiveTimeoutMillis);
+        // A paused follower would install a snapshot from its socket buffer at any later time, and lose the log for
+        // which workers retain a checkpoint.
+        CompletableFuture<RaftMessage> call = request instanceof InstallSnapshotRequest
+                ? transport
+                        .call(peer.address(), TermReport.ENDPOINT, Empty.INSTANCE, timeoutMillis)
+                        .thenCompose(_ -> sender.get())
+                : sender.get();
+        call.whenComplete((response, failure) -> {
+            peer.inFlightBytes().addAndGet(-sizeBytes);
+            Message result = failure == null ? response.decodeMessage() : null;
+            // JRaft's callback is not reentrant, so it must not run within this method.
+            if (isAtTail
+                    && isRegistered.get()
+                    && result instanceof AppendEntriesResponse append
+                    && append.getSuccess()) {
+                callback.complete(result, null);
+            } else {
+                callback.executor().execute(() -> callback.complete(result, failure));
+            }
+        });
         isRegistered.set(true);
     }
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,10 @@ public final class RejoinGate implements AutoCloseable {
     private volatile @Nullable EntryId floorEntry;
     private volatile RejoinDecision.@Nullable Wait waitDecision =
             new RejoinDecision.Wait(List.of(), "contacting the other replicas");
-    private volatile boolean isOverridden;
+    private final AtomicBoolean hasNewOverride = new AtomicBoolean();
+    /** The peers that answered at the last override, or null before the first. The operator has accepted only the loss of the others. */
+    private @Nullable List<NodeAddress> peersAtOverride;
+
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
 
@@ -97,7 +101,7 @@ public final class RejoinGate implements AutoCloseable {
     public void overrideGate() {
         if (!hasCaughtUp) {
             LOGGER.warn("an operator overrides the rejoin gate of {}", transport.getLocalAddress());
-            isOverridden = true;
+            hasNewOverride.set(true);
         }
     }
 
@@ -123,8 +127,16 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     private void runRound() {
+        boolean isFirstAfterOverride = hasNewOverride.getAndSet(false);
         ReplicaReport local = localReport.get();
-        RejoinRule rule = new RejoinRule(local, collectReports(local), seeds);
+        List<ReplicaReport> reports = collectReports(local);
+        List<NodeAddress> peers =
+                reports.stream().map(ReplicaReport::getAddress).toList();
+        if (isFirstAfterOverride) {
+            peersAtOverride = peers;
+        }
+        boolean isOverridden = peersAtOverride != null && peers.containsAll(peersAtOverride);
+        RejoinRule rule = new RejoinRule(local, reports, seeds);
         NodeAddress leader = rule.findLeader();
         if (leader != null && admission.isDone()) {
             waitDecision = null;
@@ -152,7 +164,7 @@ public final class RejoinGate implements AutoCloseable {
      */
     private void applyRestriction(VoteRestriction restriction) {
         EntryId previous = floorEntry;
-        if (isOverridden && previous != null && !restriction.entry().isAtLeast(previous)) {
+        if (peersAtOverride != null && previous != null && !restriction.entry().isAtLeast(previous)) {
             // Other nodes recognize the loss only by the term, so it must rise before an election is possible.
             termRaiser.accept(restriction.term());
         }
@@ -182,7 +194,7 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     private void finishRejoin() {
-        if (store.getStateFile().getState().hasLostData() && !isOverridden) {
+        if (store.getStateFile().getState().hasLostData() && peersAtOverride == null) {
             store.deleteQuarantinedFiles();
         }
         store.getStateFile().updateState(state -> state.withLostData(false));

@@ -119,6 +119,40 @@ class RejoinGateTest {
         }
     }
 
+    @Test
+    void overrideWaitsForAReplicaThatFallsSilentAfterwards() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            commitUpTo(cluster, cluster.getAddresses(), 10);
+            NodeAddress survivor = cluster.awaitConvergence().address();
+            List<NodeAddress> others = cluster.listOthers(survivor);
+            // With one replica down, a commit proves that the survivor's disk has the entries.
+            cluster.killReplica(others.getFirst());
+            commitUpTo(cluster, List.of(survivor, others.getLast()), 11);
+            List<Long> acknowledged =
+                    cluster.getReplica(survivor).stateMachine().getTimestamps();
+            cluster.killAll();
+            for (NodeAddress other : others) {
+                cluster.wipeDisk(other);
+            }
+            cluster.startAll();
+            RaftLog emptyLog = cluster.getReplica(others.getFirst()).log();
+            waitUntil(
+                    "all replicas answer",
+                    () -> String.valueOf(emptyLog.getStatus().waitReason()).contains("empty or damaged"));
+            emptyLog.overrideRejoinGate();
+            emptyLog.awaitClusterId().join();
+
+            cluster.killReplica(survivor);
+
+            waitUntil(
+                    "the status names the survivor",
+                    () -> emptyLog.getStatus().waitingFor().equals(List.of(survivor)));
+            cluster.startReplica(survivor);
+            cluster.getReplica(survivor).log().overrideRejoinGate();
+            assertAllReplicasHold(cluster, acknowledged);
+        }
+    }
+
     /** All three restart, and the first two that can form a majority both lack entries. */
     @Test
     void fullRestartRecoversFromTheMostUpToDateLog() throws IOException {

@@ -106,9 +106,13 @@ final class ControllerLink {
 
     /** Sends one heartbeat and waits for the answer, which is null if none arrives. Called by one thread. */
     Heartbeat.@Nullable Response sendHeartbeat(
-            long workerTopologyVersion, List<PartitionStatus> partitions, @Nullable GatewayStatus gateway) {
+            long workerTopologyVersion,
+            List<PartitionStatus> partitions,
+            @Nullable GatewayStatus gateway,
+            long logTimestamp) {
         Topology.Node node = new Topology.Node(config.id(), config.address(), config.roles());
-        Heartbeat heartbeat = new Heartbeat(node, topology.version(), workerTopologyVersion, partitions, gateway);
+        Heartbeat heartbeat =
+                new Heartbeat(node, topology.version(), workerTopologyVersion, partitions, gateway, logTimestamp);
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();

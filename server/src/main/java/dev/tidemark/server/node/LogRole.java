@@ -31,6 +31,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
     private static final int PROBE_TIMEOUT_MILLIS = 5_000;
 
     private final Map<NodeAddress, NodeAddress> peerRoutes;
+    private final NodeAddress localAddress;
     private final SequencerService sequencer;
     private final RaftLog log;
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
@@ -45,6 +46,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
             Consumer<String> logIdListener)
             throws IOException {
         peerRoutes = config.peerRoutes();
+        localAddress = config.address();
         sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
         log = RaftLog.open(
                 new LogOptions(
@@ -78,6 +80,11 @@ final class LogRole implements ControlledLog, AutoCloseable {
     @Override
     public long getTerm() {
         return log.getStatus().term();
+    }
+
+    @Override
+    public NodeAddress getAddress() {
+        return localAddress;
     }
 
     @Override

@@ -182,7 +182,8 @@ final class NodeServer implements AutoCloseable {
         Heartbeat.Response response = controller.sendHeartbeat(
                 worker == null ? 0 : worker.getTopologyVersion(),
                 listPartitionStatuses(),
-                running == null ? null : running.getStatus());
+                running == null ? null : running.getStatus(),
+                log == null ? 0 : log.getState().lastTimestamp());
         if (response == null) {
             if (logId != null && controller.findReplacementLogId(logId) instanceof String replacementLogId) {
                 directory.checkLogId(replacementLogId);
@@ -193,6 +194,7 @@ final class NodeServer implements AutoCloseable {
         if (worker != null
                 && directory.verifyWorkerDirectory(worker.getInitialTopology(), controller.getTopology(), config)) {
             worker.updateTopology(controller.getTopology());
+            worker.updateLogTimestamps(response.logTimestampsByNodeId());
             if (response.available()) {
                 worker.allowRemovals(controller.getTopology());
             }

@@ -9,6 +9,7 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,13 +37,7 @@ class ForceRejoinTest {
             execute(cluster, 1, "UPDATE accounts SET balance = 3 WHERE id <= 50");
             execute(cluster, 1, "CREATE TABLE lost AS SELECT 1 AS id");
             assertThat(queryLong(cluster, 2, "SELECT count(*) FROM lost")).isOne();
-            LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(2)));
-            cluster.wipeNode(4);
-            cluster.wipeNode(5);
-            for (int nodeId = 2; nodeId <= 5; nodeId++) {
-                cluster.launchNode(nodeId);
-            }
-            waitUntilOverrideIsNeeded(cluster);
+            stopWorkerAndWipeMajority(cluster);
 
             Path configFile = cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties");
             assertThat(CommandResult.runTidemark("cluster", "status", "--config", configFile)
@@ -93,6 +88,52 @@ class ForceRejoinTest {
             assertThat(queryLong(cluster, 1, "SELECT sum(balance) FROM accounts"))
                     .isEqualTo(200);
         }
+    }
+
+    @Test
+    void continuesAfterTheLostEntriesDiscardedRelationsAndHistory() throws Exception {
+        Set<Role> log = Set.of(Role.LOG);
+        List<Set<Role>> layout = List.of(Set.of(Role.GATEWAY), Set.of(Role.WORKER), log, log, log);
+        try (TestCluster cluster = TestCluster.start(layout, false, "partitions=2", "replication-factor=1")) {
+            execute(cluster, 1, "CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE)");
+            execute(cluster, 1, "INSERT INTO accounts SELECT n, n FROM generate_series(1, 100) n");
+            execute(
+                    cluster,
+                    1,
+                    "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.code");
+            Path snapshotFile =
+                    cluster.getLocalCluster().getNode(3).getDataDirectory().resolve("log/snapshot");
+            TestCluster.waitUntil("the log of node 3 is truncated", () -> Files.exists(snapshotFile));
+            // Without node 4, a commit proves that node 3 has everything so far.
+            cluster.killNodes(4);
+            execute(cluster, 1, "INSERT INTO accounts VALUES (101, 101)");
+            cluster.startStoppedNodes();
+            cluster.killNodes(3);
+            execute(cluster, 1, "DROP TABLE accounts CASCADE");
+            execute(cluster, 1, "CREATE TABLE lost AS SELECT 1 AS id");
+            assertThat(queryLong(cluster, 1, "SELECT count(*) FROM lost")).isOne();
+            cluster.killNodes(1);
+            cluster.discardHistory();
+            cluster.launchNode(1);
+            stopWorkerAndWipeMajority(cluster);
+
+            forceRejoin(cluster);
+
+            execute(cluster, 1, "INSERT INTO accounts VALUES (102, 102), (103, 1) ON CONFLICT DO NOTHING");
+            assertThat(queryLong(cluster, 1, "SELECT count(*) FROM accounts")).isEqualTo(102);
+            assertThat(queryLong(cluster, 1, "SELECT * FROM pairs")).isEqualTo(102);
+        }
+    }
+
+    /** Node 2 restarts from a checkpoint with all that it has applied. */
+    private static void stopWorkerAndWipeMajority(TestCluster cluster) throws IOException {
+        LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(2)));
+        cluster.wipeNode(4);
+        cluster.wipeNode(5);
+        for (int nodeId = 2; nodeId <= 5; nodeId++) {
+            cluster.launchNode(nodeId);
+        }
+        waitUntilOverrideIsNeeded(cluster);
     }
 
     private static void waitUntilOverrideIsNeeded(TestCluster cluster) {

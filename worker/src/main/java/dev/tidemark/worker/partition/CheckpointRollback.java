@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
@@ -11,36 +12,81 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Returns a checkpoint to an earlier timestamp, after the log has lost the entries in between. Rows and histories keep their earlier
- * versions. Indexes and aggregates are omitted, so the replica builds them again. So are stages, whose gateways have restarted.
+ * versions. Indexes and aggregates are omitted, so the replica builds them again. So are stages, whose gateways have restarted. If the lost
+ * entries have discarded data, one of the {@link RetainedCheckpoints} is used instead.
  */
 public final class CheckpointRollback {
     private CheckpointRollback() {}
 
-    /** Replaces the checkpoint in {@code path}, which no replica may have open, or returns why it lacks the data of {@code state}. */
-    public static @Nullable String tryRollBack(Path path, ClusterState state) throws IOException {
+    /**
+     * Replaces the checkpoint in {@code path}, which no replica may have open, by one at or before the end of {@code state}, or returns why
+     * it lacks the data of {@code state}.
+     *
+     * @param isReplayable tells whether the log still has the entries after a timestamp
+     */
+    public static @Nullable String tryRollBack(Path path, ClusterState state, LongPredicate isReplayable)
+            throws IOException {
         Manifest manifest = Manifest.getFile(path).read();
         long timestamp = state.lastTimestamp();
         if (manifest == null || manifest.timestamp() <= timestamp) {
             return null;
         }
-        if (manifest.horizon().since() > timestamp) {
+        RetainedCheckpoints retained = new RetainedCheckpoints(path, manifest);
+        if (!hasAllData(manifest, state)) {
+            for (Manifest earlier : retained.listCompleteManifests()) {
+                if (earlier.timestamp() <= timestamp
+                        ? isReplayable.test(earlier.timestamp())
+                        : hasAllData(earlier, state)) {
+                    retained.restoreManifest(earlier);
+                    manifest = earlier;
+                    break;
+                }
+            }
+        }
+        if (manifest.timestamp() > timestamp && findObstacle(manifest, state) instanceof String obstacle) {
+            return obstacle;
+        }
+        // They may hold lost entries, and the new runs may get the ids of theirs.
+        retained.deleteAllCheckpoints();
+        if (manifest.timestamp() > timestamp) {
+            removeLaterVersions(path, manifest, state);
+        }
+        return null;
+    }
+
+    /** Unlike {@link #findObstacle}, this also requires the outcomes whose id has a later time than their commit. */
+    private static boolean hasAllData(Manifest manifest, ClusterState state) {
+        return findObstacle(manifest, state) == null
+                && manifest.horizon().rowExpiryTimestamp() <= OutcomeHorizon.computeRowExpiry(state.expiryTimestamp());
+    }
+
+    private static @Nullable String findObstacle(Manifest manifest, ClusterState state) {
+        if (manifest.horizon().since() > state.lastTimestamp()) {
             return "its history starts at timestamp " + manifest.horizon().since();
         }
-        if (manifest.horizon().purgeTimestamp() > state.purgeTimestamp()) {
+        // A purge timestamp of 1 discards nothing: it announces a purge that consists of ordinary transactions.
+        if (manifest.horizon().purgeTimestamp() > Math.max(1, state.purgeTimestamp())) {
             return "outcomes were purged afterwards";
         }
         if (manifest.horizon().rowExpiryTimestamp() > state.expiryTimestamp()) {
             return "outcomes have expired that the log still retains";
         }
         for (TableDefinition table : state.catalog().tables().values()) {
-            if (!manifest.catalog().tables().containsKey(table.id())) {
+            if (!manifest.catalog().tables().containsKey(table.id())
+                    && !manifest.keyspaces().containsKey(table.id())) {
                 return "table " + table.name() + " was dropped afterwards";
             }
         }
+        return null;
+    }
+
+    private static void removeLaterVersions(Path path, Manifest manifest, ClusterState state) throws IOException {
+        long timestamp = state.lastTimestamp();
         try (RunDirectory directory = new RunDirectory(path, manifest.collectRunIds(), () -> 0)) {
             Map<Integer, Manifest.KeyspaceEntry> keyspaces = new HashMap<>();
             for (Map.Entry<Integer, Manifest.KeyspaceEntry> keyspace :
@@ -60,7 +106,6 @@ public final class CheckpointRollback {
                             List.of(),
                             manifest.version()));
         }
-        return null;
     }
 
     private static Manifest.KeyspaceEntry rollBackKeyspace(

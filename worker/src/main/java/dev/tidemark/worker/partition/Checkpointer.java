@@ -40,6 +40,7 @@ final class Checkpointer {
     private final ReplicaTasks tasks;
     private final TableSet tables;
     private final OpenStages stages;
+    private final RetainedCheckpoints retainedCheckpoints;
     private volatile Manifest durableManifest;
     private CompletableFuture<Manifest> lastCheckpoint;
     private long lastStartNanos = System.nanoTime();
@@ -49,10 +50,16 @@ final class Checkpointer {
 
     private record SealedKeyspace(Keyspace keyspace, long completeSince, List<Layer> layers) {}
 
-    Checkpointer(ReplicaTasks tasks, TableSet tables, OpenStages stages, Manifest manifest) {
+    Checkpointer(
+            ReplicaTasks tasks,
+            TableSet tables,
+            OpenStages stages,
+            Manifest manifest,
+            RetainedCheckpoints retainedCheckpoints) {
         this.tasks = tasks;
         this.tables = tables;
         this.stages = stages;
+        this.retainedCheckpoints = retainedCheckpoints;
         this.durableManifest = manifest;
         this.lastCheckpoint = CompletableFuture.completedFuture(manifest);
     }
@@ -63,9 +70,7 @@ final class Checkpointer {
     }
 
     long getMemtableBytes() {
-        return tables.getKeyspaces().values().stream()
-                .mapToLong(Keyspace::getMemtableBytes)
-                .sum();
+        return tables.getMemtableBytes();
     }
 
     void recordAppliedBytes(long byteCount) {
@@ -131,7 +136,7 @@ final class Checkpointer {
         Catalog catalog = tables.getCatalog();
         int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
-        tables.getKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
+        tables.collectCheckpointedKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
             Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
@@ -186,7 +191,7 @@ final class Checkpointer {
         for (long runId : manifest.collectRunIds()) {
             Objects.requireNonNull(tasks.directory().findRun(runId)).sync(tasks.pools()::mayPaceCheckpoints);
         }
-        Manifest.getFile(tasks.directory().getPath()).write(manifest);
+        retainedCheckpoints.replaceManifest(manifest);
         durableManifest = manifest;
     }
 }

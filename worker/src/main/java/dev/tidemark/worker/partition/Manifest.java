@@ -84,7 +84,11 @@ public record Manifest(
 
     /** Returns the manifest file of the replica in {@code directory}. */
     public static RecordFile<Manifest> getFile(Path directory) {
-        return new RecordFile<>(directory.resolve(FILE_NAME), Codec.of(Manifest.class));
+        return getRecordFile(directory.resolve(FILE_NAME));
+    }
+
+    static RecordFile<Manifest> getRecordFile(Path file) {
+        return new RecordFile<>(file, Codec.of(Manifest.class));
     }
 
     static Manifest createEmpty(int partition) {

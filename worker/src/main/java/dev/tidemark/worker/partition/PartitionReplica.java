@@ -34,16 +34,18 @@ public final class PartitionReplica implements AutoCloseable {
     private final TableSet tables;
     private final OpenStages stages;
     private final Checkpointer checkpointer;
+    private final RetainedCheckpoints retainedCheckpoints;
     private volatile long appliedTimestamp;
     private volatile Horizon horizon;
     private volatile boolean hasCompactionBacklog;
 
-    private PartitionReplica(ReplicaTasks tasks, Manifest manifest) {
+    private PartitionReplica(ReplicaTasks tasks, Manifest manifest, RetainedCheckpoints retainedCheckpoints) {
         this.partition = manifest.partition();
         this.tasks = tasks;
         this.tables = new TableSet(tasks, manifest);
         this.stages = new OpenStages(tasks, tables, manifest.stages());
-        this.checkpointer = new Checkpointer(tasks, tables, stages, manifest);
+        this.checkpointer = new Checkpointer(tasks, tables, stages, manifest, retainedCheckpoints);
+        this.retainedCheckpoints = retainedCheckpoints;
         this.appliedTimestamp = manifest.timestamp();
         this.horizon = manifest.horizon();
     }
@@ -62,8 +64,11 @@ public final class PartitionReplica implements AutoCloseable {
         }
         Manifest manifest = ManifestUpgrade.upgradeManifest(stored, path);
         RunDirectory directory = new RunDirectory(path, manifest.collectRunIds(), pools::getHeapRunLimitBytes);
+        RetainedCheckpoints retained = new RetainedCheckpoints(path, manifest);
+        directory.reserveIds(retained.collectRunIds());
         try {
-            return new PartitionReplica(new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest);
+            return new PartitionReplica(
+                    new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest, retained);
         } catch (CorruptDataException e) {
             directory.close();
             throw e;
@@ -193,6 +198,15 @@ public final class PartitionReplica implements AutoCloseable {
         getDirectory().deleteUnpinnedRuns();
     }
 
+    /** Updates the {@link RetainedCheckpoints}, given the last timestamp of every log replica, or 0 for one that has not reported it. */
+    public void advanceRetainedCheckpoints(Map<Integer, Long> logTimestampsByNodeId) throws IOException {
+        try (RunDirectory.Pin pin = getDirectory().tryPin()) {
+            if (pin != null) {
+                retainedCheckpoints.advanceTo(logTimestampsByNodeId);
+            }
+        }
+    }
+
     /** Cancels the background tasks and waits for them and for readers. It writes no checkpoint. */
     @Override
     public void close() {
@@ -256,13 +270,15 @@ public final class PartitionReplica implements AutoCloseable {
     private void applyControlRecord(ControlRecord record, long timestamp) {
         switch (record) {
             case ControlRecord.CatalogChanged changed -> tables.applyCatalog(changed.catalog(), timestamp);
-            case ControlRecord.RetentionAdvanced retention ->
+            case ControlRecord.RetentionAdvanced retention -> {
                 horizon = new Horizon(
                         Math.max(horizon.since(), retention.since()),
                         Math.max(horizon.purgeTimestamp(), retention.purgeTimestamp()),
                         Math.max(
                                 horizon.rowExpiryTimestamp(),
                                 OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
+                tables.releaseDroppedTables(horizon.since());
+            }
             case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);
             case ControlRecord.StageDropped dropped -> {
                 stages.dropStage(dropped.stageId());

@@ -12,6 +12,7 @@ import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
@@ -22,13 +23,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of a replica under its current catalog. The apply thread changes it, and any thread reads it. */
 final class TableSet {
+    /** The keyspace of a dropped table is never read, written or merged, so any options do. */
+    private static final KeyspaceOptions DROPPED_OPTIONS =
+            new KeyspaceOptions(ValueKind.REPLACING, false, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
+
     private final ReplicaTasks tasks;
     private final DerivedKeyspaceUpdater updater;
     private final DamageReporter damageReporter;
+    private final DroppedTables droppedTables = new DroppedTables();
 
     /** The tables whose derived keyspaces are built again at the end of the current entry. */
     private final Set<Integer> damagedTableIds = new HashSet<>();
@@ -46,6 +53,16 @@ final class TableSet {
         this.damageReporter = new DamageReporter(tasks);
         this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
+        manifest.keyspaces().forEach((id, rows) -> {
+            Manifest.KeyspaceEntry history = manifest.keyspaces().get(-id);
+            if (id > 0 && history != null && !state.tables().containsKey(id)) {
+                droppedTables.addTable(
+                        id,
+                        manifest.timestamp(),
+                        openKeyspace(DROPPED_OPTIONS, rows, false),
+                        openKeyspace(DROPPED_OPTIONS, history, false));
+            }
+        });
     }
 
     Catalog getCatalog() {
@@ -54,6 +71,23 @@ final class TableSet {
 
     Map<Integer, Keyspace> getKeyspaces() {
         return state.keyspaces();
+    }
+
+    /** Returns {@link #getKeyspaces} and those of the {@link DroppedTables}. */
+    Map<Integer, Keyspace> collectCheckpointedKeyspaces() {
+        Map<Integer, Keyspace> keyspaces = droppedTables.collectKeyspaces();
+        keyspaces.putAll(state.keyspaces());
+        return keyspaces;
+    }
+
+    long getMemtableBytes() {
+        return Stream.concat(state.keyspaces().values().stream(), droppedTables.collectKeyspaces().values().stream())
+                .mapToLong(Keyspace::getMemtableBytes)
+                .sum();
+    }
+
+    void releaseDroppedTables(long since) {
+        droppedTables.releaseTables(since);
     }
 
     /** Returns the table, or null if it has yet to be created. Throws {@link SqlException} if it has been dropped. */
@@ -169,8 +203,14 @@ final class TableSet {
         catalog.tables().forEach((id, definition) -> tables.put(id, new StoredTable(definition, provider, isUpgraded)));
         State previous = state;
         state = new State(catalog, tables, keyspaces);
+        previous.tables().forEach((id, table) -> {
+            if (!tables.containsKey(id)) {
+                droppedTables.addTable(
+                        id, timestamp, table.getKeyspace(), table.getHistory().keyspace());
+            }
+        });
         previous.keyspaces().forEach((id, keyspace) -> {
-            if (keyspaces.get(id) != keyspace) {
+            if (keyspaces.get(id) != keyspace && !previous.tables().containsKey(Math.abs(id))) {
                 keyspace.drop();
             }
         });

@@ -5,6 +5,7 @@ import dev.tidemark.log.LogFeed;
 import dev.tidemark.worker.partition.PartitionReplica;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,23 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
             }
         }
         return null;
+    }
+
+    /** Returns whether the log has the entry after {@code timestamp}. Throws {@link CancellationException} once {@code shouldStop} holds. */
+    boolean isReplayable(long timestamp, BooleanSupplier shouldStop) {
+        try (LogFeed.Cursor cursor = feed.openCursor(timestamp, Set.of())) {
+            while (!shouldStop.getAsBoolean()) {
+                if (!(cursor.poll(POLL_TIMEOUT_MILLIS) instanceof LogFeed.Batch.Entries)) {
+                    return false;
+                }
+                if (cursor.isStartVerified()) {
+                    return true;
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        throw new CancellationException("the replica is stopping");
     }
 
     /** Recognizes the head of the log when no other replica marks it. A mistake only makes reads wait. */

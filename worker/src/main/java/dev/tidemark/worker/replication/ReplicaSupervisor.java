@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -137,12 +138,12 @@ public final class ReplicaSupervisor {
     /** Returns when the supervisor must stop, or has tried to replace a replica that the log has left behind. */
     private void runReplica() throws IOException, InterruptedException {
         PartitionReplica replica = PartitionReplica.open(partition, directory, context.pools());
+        LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
         LogFeed.Batch refusal;
         try (replica) {
             phase = new Phase(PartitionStatus.State.CATCHING_UP, replica, 0);
             BooleanSupplier shouldStop =
                     () -> stopRequest.isDone() || replica.getFailure().isDone();
-            LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
             refusal = replay.catchUp(replica, shouldStop);
             if (refusal == null && !shouldStop.getAsBoolean()) {
                 serveReads(replica);
@@ -156,18 +157,24 @@ public final class ReplicaSupervisor {
             }
         }
         if (refusal instanceof LogFeed.Batch.Diverged(long _, Bytes state)) {
-            rollBackCheckpoint(ClusterState.decode(state));
+            rollBackCheckpoint(ClusterState.decode(state), replay);
         } else if (!stopRequest.isDone() && !copyCheckpoint(replica.getAppliedTimestamp())) {
             Thread.sleep(COPY_RETRY_DELAY_MILLIS);
         }
     }
 
-    private void rollBackCheckpoint(ClusterState survivingState) throws IOException {
+    private void rollBackCheckpoint(ClusterState survivingState, LogReplay replay) throws IOException {
         LOGGER.warn(
                 "partition {} discards its changes after timestamp {}, which the log has lost",
                 partition,
                 survivingState.lastTimestamp());
-        String obstacle = CheckpointRollback.tryRollBack(directory, survivingState);
+        String obstacle;
+        try {
+            obstacle = CheckpointRollback.tryRollBack(
+                    directory, survivingState, timestamp -> replay.isReplayable(timestamp, stopRequest::isDone));
+        } catch (CancellationException _) {
+            return;
+        }
         if (obstacle != null) {
             Path target = Files.createTempDirectory(context.directory(), DIRECTORY_PREFIX + partition + ".diverged-");
             Directories.replaceDirectory(directory, target);

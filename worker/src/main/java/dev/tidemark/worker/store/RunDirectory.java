@@ -75,7 +75,12 @@ public final class RunDirectory implements AutoCloseable {
                 }
             }
         }
-        retainedIds.forEach(id -> lastId.accumulateAndGet(id, Math::max));
+        reserveIds(retainedIds);
+    }
+
+    /** Keeps new runs from getting any of {@code ids}. */
+    public void reserveIds(Set<Long> ids) {
+        ids.forEach(id -> lastId.accumulateAndGet(id, Math::max));
     }
 
     public static Path getFile(Path directory, long runId) {

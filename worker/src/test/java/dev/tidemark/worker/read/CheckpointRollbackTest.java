@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -65,7 +71,125 @@ class CheckpointRollbackTest {
         }
     }
 
-    /** Expected to fail: this is a known issue, and the outer assertion passes only while it is open. */
+    /** Log replica 1 stops at {@code state}, and replica 2 continues with entries that discard the history and drop all tables. */
+    @Property(tries = 15, seed = "4", shrinking = ShrinkingMode.OFF)
+    void replaysTheSurvivingLogFromARetainedCheckpoint(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        RandomHistory history = new RandomHistory(random, false);
+        try (TestReplica replica = new TestReplica()) {
+            appendEntries(history, replica, random, 20);
+            replica.getReplica().writeCheckpoint();
+            long truncationTimestamp = history.log.getLastTimestamp();
+            Map<Integer, Long> logTimestamps = Map.of(1, truncationTimestamp, 2, Long.MAX_VALUE);
+            replica.getReplica().advanceRetainedCheckpoints(logTimestamps);
+            appendEntries(history, replica, random, random.nextInt(8));
+            ClusterState state = computeState(history.log);
+            for (int round = 0; round < 4; round++) {
+                appendEntries(history, replica, random, 6);
+                replica.getReplica().advanceRetainedCheckpoints(logTimestamps);
+                replica.restart();
+            }
+            dropTablesAndHistory(history.log);
+            history.log.applyTo(replica.getReplica());
+            replica.getReplica().writeCheckpoint();
+            replica.restart();
+
+            assertThat(replica.tryRollBack(state, truncationTimestamp)).isNull();
+
+            long restoredTimestamp = replica.getReplica().getAppliedTimestamp();
+            assertThat(restoredTimestamp).isBetween(truncationTimestamp, state.lastTimestamp());
+            for (LogEntry entry : history.log.listEntriesAfter(restoredTimestamp)) {
+                if (entry.lastTimestamp() <= state.lastTimestamp()) {
+                    replica.getReplica().startEntry(entry, LogFormat.decodeControl(entry.control()));
+                    replica.getReplica().finishEntry(entry, LogFormat.decodeControl(entry.control()));
+                }
+            }
+            assertItemsMatchHistory(replica, history, state.lastTimestamp());
+        }
+    }
+
+    @Property(tries = 10, seed = "5", shrinking = ShrinkingMode.OFF)
+    void undoesADropWithinTheHistory(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        RandomHistory history = new RandomHistory(random, false);
+        try (TestReplica replica = new TestReplica()) {
+            appendEntries(history, replica, random, 25);
+            ClusterState state = computeState(history.log);
+            history.log.appendEntry(TestSchema.createCatalogChange());
+            history.log.applyTo(replica.getReplica());
+            replica.getReplica().writeCheckpoint();
+            replica.restart();
+
+            assertThat(replica.tryRollBack(state)).isNull();
+
+            assertItemsMatchHistory(replica, history, state.lastTimestamp());
+        }
+    }
+
+    /** Ignores the columns that were added, because {@code history} also has the later ones. */
+    private static void assertItemsMatchHistory(TestReplica replica, RandomHistory history, long timestamp) {
+        int columnCount = TestSchema.ITEM_COLUMNS.size();
+        Function<Row, Row> projection = row -> Row.of(Arrays.copyOf(row.getValues(), columnCount));
+        assertThat(readTable(replica, TestSchema.ITEMS_ID, null, timestamp).keySet().stream()
+                        .map(projection))
+                .containsExactlyInAnyOrderElementsOf(history.getRows(TestSchema.ITEMS_ID, timestamp).stream()
+                        .map(projection)
+                        .toList());
+    }
+
+    @Test
+    void deletesARetainedCheckpointOnceItsLogReplicaHasCaughtUpOrLeft() throws IOException {
+        Random random = new Random(1);
+        RandomHistory history = new RandomHistory(random, false);
+        try (TestReplica replica = new TestReplica()) {
+            appendEntries(history, replica, random, 10);
+            replica.getReplica().writeCheckpoint();
+            replica.getReplica().advanceRetainedCheckpoints(Map.of(1, Long.MAX_VALUE, 2, Long.MAX_VALUE));
+            dropTablesAndHistory(history.log);
+            history.log.applyTo(replica.getReplica());
+            replica.getReplica().writeCheckpoint();
+            replica.restart();
+            Path directory = replica.getReplica().getDirectory().getPath();
+
+            replica.getReplica().advanceRetainedCheckpoints(Map.of(1, Long.MAX_VALUE, 2, 0L));
+            assertThat(directory).isDirectoryContaining("glob:**.retained");
+            replica.getReplica().advanceRetainedCheckpoints(Map.of(1, Long.MAX_VALUE));
+            assertThat(directory.toFile().list()).containsExactlyInAnyOrder("manifest", "retained-1");
+        }
+    }
+
+    @Test
+    void keepsItsCheckpointIfTheLogDoesNotReachTheRetainedOne() throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
+        try (TestReplica replica = new TestReplica()) {
+            log.applyTo(replica.getReplica());
+            replica.getReplica().writeCheckpoint();
+            replica.getReplica().advanceRetainedCheckpoints(Map.of(1, log.getLastTimestamp()));
+            log.appendEntry();
+            ClusterState state = computeState(log);
+            dropTablesAndHistory(log);
+            log.applyTo(replica.getReplica());
+
+            assertThat(replica.tryRollBack(state, state.lastTimestamp())).contains("history starts");
+            assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(log.getLastTimestamp());
+        }
+    }
+
+    @Test
+    void undoesAPurge() throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry();
+        ClusterState state = computeState(log);
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofPurge(1));
+        try (TestReplica replica = new TestReplica()) {
+            log.applyTo(replica.getReplica());
+
+            assertThat(replica.tryRollBack(state)).isNull();
+        }
+    }
+
+    /** Expected to fail: without a retained checkpoint this is a known issue, and the outer assertion passes only while it is open. */
     @Test
     void returnsToATimestampBeforeItsHistoryIsExpectedToFail() throws IOException {
         TestLog log = new TestLog(1);
@@ -94,10 +218,14 @@ class CheckpointRollbackTest {
     }
 
     @Test
-    void refusesIfATableWasDropped() throws IOException {
+    void refusesIfMoreTablesWereDroppedThanItKeeps() throws IOException {
         TestLog log = new TestLog(1);
         log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
         ClusterState state = computeState(log);
+        for (int id = TestSchema.FIRST_FREE_ID; id < TestSchema.FIRST_FREE_ID + 64; id++) {
+            log.appendEntry(TestSchema.createCatalogChange(TableDefinition.create(
+                    id, "scratch", TableKind.BASE, TestSchema.ITEM_COLUMNS, List.of(TestSchema.ID), "scratch_pkey")));
+        }
         log.appendEntry(TestSchema.createCatalogChange());
         try (TestReplica replica = new TestReplica()) {
             log.applyTo(replica.getReplica());
@@ -105,6 +233,11 @@ class CheckpointRollbackTest {
             assertThat(replica.tryRollBack(state)).contains("was dropped");
             assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(log.getLastTimestamp());
         }
+    }
+
+    private static void dropTablesAndHistory(TestLog log) {
+        log.appendEntry(TestSchema.createCatalogChange());
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getLastTimestamp()));
     }
 
     private static void appendEntries(RandomHistory history, TestReplica replica, Random random, int entryCount)

@@ -163,6 +163,7 @@ class ReplicaBehaviorTest {
         applyEntry();
         replica.getReplica().writeCheckpoint();
         applyEntry(TestSchema.createCatalogChange(), new ControlRecord.StageDropped(STAGE_ID));
+        applyEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getLastTimestamp()));
         waitUntilEmpty();
         assertThatThrownBy(() -> readFirstPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), null))
                 .isInstanceOfSatisfying(
@@ -178,6 +179,7 @@ class ReplicaBehaviorTest {
         Keyspace.Compaction merge = rows.planCompaction(Horizon.INITIAL);
 
         applyEntry(TestSchema.createCatalogChange());
+        applyEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getLastTimestamp()));
         replica.getReplica().writeCheckpoint();
         replica.getReplica().runMaintenance();
 

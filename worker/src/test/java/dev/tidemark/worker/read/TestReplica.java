@@ -61,9 +61,16 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     /** Writes a checkpoint, and returns the result of {@link CheckpointRollback#tryRollBack} on it. */
     @Nullable
     String tryRollBack(ClusterState state) throws IOException {
+        return tryRollBack(state, 0);
+    }
+
+    /** As {@link #tryRollBack(ClusterState)}, with a log that is truncated up to {@code truncationTimestamp}. */
+    @Nullable
+    String tryRollBack(ClusterState state, long truncationTimestamp) throws IOException {
         replica.writeCheckpoint();
         replica.close();
-        String obstacle = CheckpointRollback.tryRollBack(directory, state);
+        String obstacle =
+                CheckpointRollback.tryRollBack(directory, state, timestamp -> timestamp >= truncationTimestamp);
         replica = PartitionReplica.open(0, directory, pools);
         return obstacle;
     }

@@ -1,0 +1,163 @@
+package dev.tidemark.worker.partition;
+
+import com.google.common.collect.Sets;
+import dev.tidemark.core.FileSync;
+import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.RunDirectory;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps, for each log replica, the newest checkpoint that contains only entries of that replica's log. If an override continues that log
+ * alone, the partition replays it from this checkpoint, whatever the lost entries have dropped or expired.
+ *
+ * <p>{@code retained-NODE} is a hard link to such a manifest, and {@code ID.retained} to a run that the current manifest no longer lists.
+ * Any thread may call {@link #replaceManifest} and {@link #advanceTo}. The other methods require that the replica is closed.
+ */
+final class RetainedCheckpoints {
+    private static final String MANIFEST_PREFIX = "retained-";
+    private static final String RUN_SUFFIX = ".retained";
+
+    private final Path directory;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Map<Path, Manifest> manifestsByLink = new HashMap<>();
+    private final Set<Path> runLinks = new HashSet<>();
+    private Manifest current;
+
+    /** Reads the checkpoints that are retained in {@code directory}, whose manifest is {@code current}. */
+    RetainedCheckpoints(Path directory, Manifest current) throws IOException {
+        this.directory = directory;
+        this.current = current;
+        try (DirectoryStream<Path> links = Files.newDirectoryStream(directory, MANIFEST_PREFIX + "*")) {
+            for (Path link : links) {
+                try {
+                    if (Manifest.getRecordFile(link).read() instanceof Manifest manifest) {
+                        manifestsByLink.put(link, manifest);
+                    }
+                } catch (CorruptDataException _) {
+                    Files.delete(link);
+                }
+            }
+        }
+        try (DirectoryStream<Path> links = Files.newDirectoryStream(directory, "*" + RUN_SUFFIX)) {
+            links.forEach(runLinks::add);
+        }
+        deleteUnlistedRunLinks();
+    }
+
+    /** Returns the runs of the retained checkpoints. No new run may get one of their ids. */
+    Set<Long> collectRunIds() {
+        return manifestsByLink.values().stream()
+                .flatMap(manifest -> manifest.collectRunIds().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Makes {@code next} the current manifest, durably. */
+    void replaceManifest(Manifest next) throws IOException {
+        lock.lock();
+        try {
+            Set<Long> removedIds = Sets.difference(current.collectRunIds(), next.collectRunIds());
+            for (long runId : Sets.intersection(removedIds, collectRunIds())) {
+                createMissingLink(getRunLink(runId), RunDirectory.getFile(directory, runId));
+                runLinks.add(getRunLink(runId));
+            }
+            Manifest.getFile(directory).write(next);
+            current = next;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /**
+     * Retains the current checkpoint for each log replica that has reached it, and none for a node that {@code logTimestampsByNodeId}
+     * omits. It has no effect while the manifest is being replaced.
+     */
+    void advanceTo(Map<Integer, Long> logTimestampsByNodeId) throws IOException {
+        if (!lock.tryLock()) {
+            return;
+        }
+        try {
+            Set<Path> obsoleteLinks = new HashSet<>(manifestsByLink.keySet());
+            boolean hasAdvanced = false;
+            for (Map.Entry<Integer, Long> logReplica : logTimestampsByNodeId.entrySet()) {
+                Path link = directory.resolve(MANIFEST_PREFIX + logReplica.getKey());
+                obsoleteLinks.remove(link);
+                Manifest retained = manifestsByLink.get(link);
+                long retainedTimestamp = retained == null ? 0 : retained.timestamp();
+                if (current.timestamp() > retainedTimestamp && current.timestamp() <= logReplica.getValue()) {
+                    Files.deleteIfExists(link);
+                    createMissingLink(link, Manifest.getFile(directory).path());
+                    manifestsByLink.put(link, current);
+                    hasAdvanced = true;
+                }
+            }
+            if (hasAdvanced || !obsoleteLinks.isEmpty()) {
+                deleteCheckpoints(obsoleteLinks);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns the retained checkpoints whose runs all exist, newest first. */
+    List<Manifest> listCompleteManifests() {
+        return manifestsByLink.values().stream()
+                .filter(manifest -> manifest.collectRunIds().stream()
+                        .allMatch(runId -> Files.exists(getRunLink(runId))
+                                || Files.exists(RunDirectory.getFile(directory, runId))))
+                .sorted(Comparator.comparingLong(Manifest::timestamp).reversed())
+                .toList();
+    }
+
+    /** Makes the retained {@code manifest} the current one. */
+    void restoreManifest(Manifest manifest) throws IOException {
+        for (long runId : manifest.collectRunIds()) {
+            createMissingLink(RunDirectory.getFile(directory, runId), getRunLink(runId));
+        }
+        replaceManifest(manifest);
+    }
+
+    /** Deletes all checkpoints except the current one, durably. */
+    void deleteAllCheckpoints() throws IOException {
+        deleteCheckpoints(Set.copyOf(manifestsByLink.keySet()));
+        FileSync.syncPath(directory);
+    }
+
+    private void deleteCheckpoints(Set<Path> manifestLinks) throws IOException {
+        for (Path link : manifestLinks) {
+            Files.deleteIfExists(link);
+            manifestsByLink.remove(link);
+        }
+        deleteUnlistedRunLinks();
+    }
+
+    private void deleteUnlistedRunLinks() throws IOException {
+        Set<Path> unlistedLinks = new HashSet<>(runLinks);
+        collectRunIds().forEach(runId -> unlistedLinks.remove(getRunLink(runId)));
+        for (Path link : unlistedLinks) {
+            Files.deleteIfExists(link);
+            runLinks.remove(link);
+        }
+    }
+
+    private Path getRunLink(long runId) {
+        return directory.resolve(runId + RUN_SUFFIX);
+    }
+
+    /** A missing {@code target} only leaves a retained checkpoint incomplete. */
+    private static void createMissingLink(Path link, Path target) throws IOException {
+        if (Files.notExists(link) && Files.exists(target)) {
+            Files.createLink(link, target);
+        }
+    }
+}
