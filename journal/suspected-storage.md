@@ -6,7 +6,7 @@ Reproduced and fixed: [K262](bug-k262-corrupt-entry-below-snapshot.md).
 
 ## A run file that is truncated on a running node
 
-The tester of operations, a model, saw the whole node stop with 70, where a wrong checksum stops one partition. It is left so. Runs are mapped, and compiled code
+The tester of operations, a model, saw the whole node stop with 70, where a wrong checksum stops one partition. [K265](bug-k265-truncated-run-stops-node.md) has the fix. Runs are mapped, and compiled code
 throws the `InternalError` of a missing page later than the access: in an experiment on JDK 25 it escaped a `catch` around the access. It can therefore interrupt
 any code of that thread, including an update of state that other partitions share.
 

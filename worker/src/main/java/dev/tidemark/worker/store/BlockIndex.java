@@ -55,13 +55,9 @@ final class BlockIndex {
             }
             position *= FAN_OUT;
         }
-        int start = position;
-        int end = Math.min(blockCount, start + FAN_OUT);
-        for (int block = start + 1; block < end; block++) {
-            position += Long.compareUnsigned(words.getUnverifiedWord(block * ENTRY_WORD_COUNT), prefix)
-                    >>> (Integer.SIZE - 1);
-        }
-        words.verifyRange(start * ENTRY_WORD_COUNT, end * ENTRY_WORD_COUNT);
-        return position;
+        int end = Math.min(blockCount, position + FAN_OUT);
+        return position
+                + words.countWordsBelow(
+                        prefix, (position + 1) * ENTRY_WORD_COUNT, end * ENTRY_WORD_COUNT, ENTRY_WORD_COUNT);
     }
 }

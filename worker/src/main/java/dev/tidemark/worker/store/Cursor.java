@@ -2,7 +2,6 @@ package dev.tidemark.worker.store;
 
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public abstract class Cursor {
 
     /** If present, it holds the value in place of {@link #value}. A large value stays in its file until it is needed. */
     @Nullable
-    ByteBuffer mappedBlock;
+    LargeBlock mappedBlock;
 
     /** Moves to the first entry at or after the given key and timestamp, and returns false if there is none. */
     abstract boolean seek(byte[] targetKey, int targetLength, long targetTimestamp);
@@ -149,9 +148,9 @@ public abstract class Cursor {
         mappedBlock = null;
     }
 
-    private byte[] copyMappedValue(ByteBuffer block) {
+    private byte[] copyMappedValue(LargeBlock block) {
         byte[] copy = new byte[valueLength];
-        block.get(valueOffset, copy);
+        block.copyBytes(valueOffset, copy, 0, valueLength);
         return copy;
     }
 }

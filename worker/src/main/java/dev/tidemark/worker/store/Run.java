@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.zip.CRC32C;
 
 /**
  * Immutable sorted entries, in a mapped file or on the heap. Any thread may read it while it holds a {@link
@@ -85,14 +84,15 @@ public final class Run {
                 "the metadata offset is out of range");
         long checksumOffset = contents.getByteCount() - Integer.BYTES;
         metadata = new VerifiedWords(file, contents, indexOffset, (int) (trailerOffset - indexOffset) / Long.BYTES);
-        CRC32C checksum = new CRC32C();
-        checksum.update(contents.getSlice(indexOffset, (int) (checksumOffset - indexOffset)));
-        checkIntegrity((int) checksum.getValue() == contents.getInt(checksumOffset), "the metadata checksum differs");
-        int version = contents.getInt(checksumOffset - Integer.BYTES);
+        LargeBlock verified = new LargeBlock(file, contents, indexOffset, (int) (checksumOffset - indexOffset));
+        int trailerPosition = (int) (trailerOffset - indexOffset);
+        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES - Integer.BYTES);
+        verified.copyBytes(trailerPosition, trailer.array(), 0, trailer.capacity());
+        int version = trailer.getInt(Long.BYTES + Integer.BYTES);
         Verify.verify(
                 version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
-        byte[] encodedSummary = new byte[contents.getInt(trailerOffset + Long.BYTES)];
-        contents.copyBytes(trailerOffset - encodedSummary.length, encodedSummary, encodedSummary.length, false);
+        byte[] encodedSummary = new byte[trailer.getInt(Long.BYTES)];
+        verified.copyBytes(trailerPosition - encodedSummary.length, encodedSummary, 0, encodedSummary.length);
         summary = SUMMARY_CODEC.decode(encodedSummary).truncateKeys();
         blockIndex = new BlockIndex(metadata, indexOffset, summary.blockCount());
         bloomStartIndex = summary.blockCount() * BlockIndex.ENTRY_WORD_COUNT;
@@ -114,6 +114,9 @@ public final class Run {
         }
         try {
             return new Run(id, file, contents);
+        } catch (InternalError fault) {
+            contents.close();
+            throw MappingFaults.createException(file, fault);
         } catch (RuntimeException e) {
             contents.close();
             throw e;
@@ -228,26 +231,28 @@ public final class Run {
         long offset = blockIndex.getOffset(block);
         byte[] result =
                 length + Integer.BYTES <= buffer.length ? buffer : new byte[length + length / 8 + Integer.BYTES];
-        contents.copyBytes(offset, result, length + Integer.BYTES, isScan);
-        checkIntegrity(
-                Checksums.compute(result, 0, length) == ByteBuffer.wrap(result).getInt(length),
-                "a block checksum differs");
+        // A failed copy must not leave an earlier block that is valid.
+        ByteBuffer.wrap(result).putInt(length, 0);
+        try {
+            contents.copyBytes(offset, result, length + Integer.BYTES, isScan);
+            checkIntegrity(
+                    Checksums.compute(result, 0, length)
+                            == ByteBuffer.wrap(result).getInt(length),
+                    "a block checksum differs");
+        } catch (InternalError fault) {
+            throw MappingFaults.createException(file, fault);
+        }
         return result;
     }
 
     /** Verifies the entries of {@code block} and returns them without a copy. */
-    ByteBuffer mapBlock(int block) {
-        long offset = blockIndex.getOffset(block);
-        int length = getBlockLength(block);
-        ByteBuffer entries = contents.getSlice(offset, length).slice();
-        CRC32C checksum = new CRC32C();
-        checksum.update(entries.duplicate());
-        checkIntegrity((int) checksum.getValue() == contents.getInt(offset + length), "a block checksum differs");
-        return entries;
+    LargeBlock mapBlock(int block) {
+        return new LargeBlock(file, contents, blockIndex.getOffset(block), getBlockLength(block));
     }
 
     private void checkIntegrity(boolean condition, String problem) {
         if (!condition) {
+            MappingFaults.throwPendingError();
             throw new CorruptDataException(file, problem);
         }
     }

@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,18 +15,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** The bytes of a {@link Run}. Numbers are big-endian. */
+/** The bytes of a {@link Run}. Numbers are big-endian. Readers must handle {@link MappingFaults}. */
 sealed interface RunContents {
     long getByteCount();
 
     long getLong(long offset);
 
-    int getInt(long offset);
-
     /** Copies {@code length} bytes to the start of {@code target}. {@code isScan} predicts that the next bytes follow. */
     void copyBytes(long offset, byte[] target, int length, boolean isScan);
-
-    ByteBuffer getSlice(long offset, int length);
 
     /** Passes the bytes to the operating system or the disk, so that a sync of {@code file} makes them durable. While {@code isPaced}, it leaves the disk idle most of the time. */
     void writeBack(Path file, BooleanSupplier isPaced) throws IOException;
@@ -38,7 +33,6 @@ sealed interface RunContents {
     /** A small run. It needs no file until a checkpoint lists it, and no mapping, whose removal interrupts every thread. */
     final class Heap implements RunContents {
         private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-        private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
         private final byte[] array;
         private final Runnable releaseMemory;
@@ -59,18 +53,8 @@ sealed interface RunContents {
         }
 
         @Override
-        public int getInt(long offset) {
-            return (int) INTS.get(array, (int) offset);
-        }
-
-        @Override
         public void copyBytes(long offset, byte[] target, int length, boolean isScan) {
             System.arraycopy(array, (int) offset, target, 0, length);
-        }
-
-        @Override
-        public ByteBuffer getSlice(long offset, int length) {
-            return ByteBuffer.wrap(array, (int) offset, length);
         }
 
         @Override
@@ -92,7 +76,6 @@ sealed interface RunContents {
      */
     record Mapped(Arena arena, MemorySegment segment, MemorySegment scanSegment) implements RunContents {
         private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-        private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
         /** A sync of the log waits for all that is queued at the disk, so a large file is written back in slices. */
         private static final long WRITE_BACK_BYTES = 1 << 20;
 
@@ -144,18 +127,8 @@ sealed interface RunContents {
         }
 
         @Override
-        public int getInt(long offset) {
-            return segment.get(INT, offset);
-        }
-
-        @Override
         public void copyBytes(long offset, byte[] target, int length, boolean isScan) {
             MemorySegment.copy(isScan ? scanSegment : segment, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-        }
-
-        @Override
-        public ByteBuffer getSlice(long offset, int length) {
-            return scanSegment.asSlice(offset, length).asByteBuffer();
         }
 
         @Override

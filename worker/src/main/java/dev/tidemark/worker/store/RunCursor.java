@@ -1,7 +1,6 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.ByteReader;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +92,7 @@ final class RunCursor extends Cursor {
         if (key.length < keyLength) {
             key = Arrays.copyOf(key, keyLength);
             Objects.requireNonNull(mappedBlock)
-                    .get(keyOffset + RETAINED_KEY_BYTES, key, RETAINED_KEY_BYTES, keyLength - RETAINED_KEY_BYTES);
+                    .copyBytes(keyOffset + RETAINED_KEY_BYTES, key, RETAINED_KEY_BYTES, keyLength - RETAINED_KEY_BYTES);
         }
     }
 
@@ -211,34 +210,35 @@ final class RunCursor extends Cursor {
     }
 
     private void mapBlock(int newBlock) {
-        ByteBuffer contents = run.mapBlock(newBlock);
+        LargeBlock contents = run.mapBlock(newBlock);
         int copiedLength = findLastValue(contents);
         value = copiedLength <= value.length ? value : new byte[copiedLength];
-        contents.get(0, value, 0, copiedLength);
+        contents.copyBytes(0, value, 0, copiedLength);
         mappedBlock = contents;
     }
 
-    /** Returns the offset of the value of the last entry in {@code contents}. */
-    private static int findLastValue(ByteBuffer contents) {
+    /** Returns the offset of the value of the last entry in {@code contents}. It changes {@link #position}. */
+    private int findLastValue(LargeBlock contents) {
+        position = 0;
         while (true) {
             readVarint(contents);
             int suffixLength = (int) readVarint(contents);
-            contents.position(contents.position() + suffixLength);
+            position += suffixLength;
             readVarint(contents);
             int length = Math.max(0, (int) readVarint(contents) - 1);
-            if (length == contents.remaining()) {
-                return contents.position();
+            if (length == contents.getLength() - position) {
+                return position;
             }
-            contents.position(contents.position() + length);
+            position += length;
         }
     }
 
-    private static long readVarint(ByteBuffer contents) {
-        byte[] window = new byte[Math.min(contents.remaining(), Long.SIZE / VARINT_BITS + 1)];
-        contents.get(contents.position(), window);
+    private long readVarint(LargeBlock contents) {
+        byte[] window = new byte[Math.min(contents.getLength() - position, Long.SIZE / VARINT_BITS + 1)];
+        contents.copyBytes(position, window, 0, window.length);
         ByteReader reader = new ByteReader(window);
         long result = reader.readUnsigned();
-        contents.position(contents.position() + reader.getPosition());
+        position += reader.getPosition();
         return result;
     }
 

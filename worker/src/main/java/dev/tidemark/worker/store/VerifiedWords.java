@@ -32,20 +32,39 @@ final class VerifiedWords {
 
     /** Throws {@link CorruptDataException} if the word has changed. */
     long getWord(int index) {
-        long word = getUnverifiedWord(index);
-        verifyRange(index, index + 1);
-        return word;
+        try {
+            long word = getUnverifiedWord(index);
+            verifyRange(index, index + 1);
+            return word;
+        } catch (InternalError fault) {
+            throw MappingFaults.createException(file, fault);
+        }
+    }
+
+    /** Counts the words that are below the unsigned {@code bound}, among every {@code stride}-th from {@code startIndex} to before {@code endIndex}. */
+    int countWordsBelow(long bound, int startIndex, int endIndex, int stride) {
+        try {
+            int count = 0;
+            for (int index = startIndex; index < endIndex; index += stride) {
+                count += Long.compareUnsigned(getUnverifiedWord(index), bound) >>> (Integer.SIZE - 1);
+            }
+            verifyRange(startIndex, endIndex);
+            return count;
+        } catch (InternalError fault) {
+            throw MappingFaults.createException(file, fault);
+        }
     }
 
     /** The caller must call {@link #verifyRange} before it relies on the word. */
-    long getUnverifiedWord(int index) {
+    private long getUnverifiedWord(int index) {
         return contents.getLong(offset + (long) index * Long.BYTES);
     }
 
-    void verifyRange(int startIndex, int endIndex) {
+    private void verifyRange(int startIndex, int endIndex) {
         int endGroup = Math.min(checksums.length, Math.ceilDiv(endIndex, GROUP_WORD_COUNT));
         for (int group = startIndex / GROUP_WORD_COUNT; group < endGroup; group++) {
             if (computeChecksum(group) != checksums[group]) {
+                MappingFaults.throwPendingError();
                 throw new CorruptDataException(file, "its metadata has changed since it was opened");
             }
         }

@@ -1,7 +1,9 @@
 package dev.tidemark.worker.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import dev.tidemark.core.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -27,7 +29,7 @@ class RunDamageTest {
     @CsvSource({"true, 0", "true, -1", "false, 0", "false, -1"})
     void damageChangesNoAnswer(boolean isOpen, byte fillValue) throws IOException {
         try (RunDirectory directory = new RunDirectory(path, Set.of(), () -> 0)) {
-            Run original = writeRun(directory);
+            Run original = writeRun(directory, KEY_COUNT, new byte[] {1});
             Path runFile = directory.getFile(original.getId());
             byte[] intact = Files.readAllBytes(runFile);
             int detectedCount = 0;
@@ -52,6 +54,53 @@ class RunDamageTest {
         }
     }
 
+    /** The first reads let the JIT compile the accesses, which then report a fault only at a later safepoint. */
+    @ParameterizedTest
+    @CsvSource({"40000, 100", "40, 100000"})
+    void truncationOfAnOpenRunIsReportedByTheReadThatMeetsIt(int keyCount, int valueBytes) throws IOException {
+        try (RunDirectory directory = new RunDirectory(path, Set.of(), () -> 0)) {
+            Run run = writeRun(directory, keyCount, new byte[valueBytes]);
+            RunCursor cursor = new RunCursor(run);
+            for (int round = 0; round < 30; round++) {
+                assertThat(countReadableKeys(run, cursor, keyCount, 1)).isEqualTo(keyCount);
+            }
+            byte[] lastValue = cursor.copyValue();
+            int stride = keyCount / 40;
+            try (RandomAccessFile file =
+                    new RandomAccessFile(directory.getFile(run.getId()).toFile(), "rw")) {
+                for (int removedBytes = 1 << 10; removedBytes < run.getByteCount(); removedBytes += removedBytes / 8) {
+                    file.setLength(run.getByteCount() - removedBytes);
+                    countReadableKeys(run, new RunCursor(run), keyCount, stride);
+                }
+                file.setLength(0);
+            }
+            if (valueBytes > 1 << 16) {
+                assertThatThrownBy(cursor::copyValue).isInstanceOf(CorruptDataException.class);
+            } else {
+                assertThat(cursor.copyValue()).isEqualTo(lastValue);
+            }
+            assertThat(countReadableKeys(run, new RunCursor(run), keyCount, stride))
+                    .isZero();
+        }
+    }
+
+    private static int countReadableKeys(Run run, RunCursor firstCursor, int keyCount, int stride) {
+        RunCursor cursor = firstCursor;
+        int readableCount = 0;
+        for (int number = 0; number < keyCount; number += stride) {
+            byte[] key = createKey(number);
+            try {
+                Verify.verify(cursor.seekVersion(key, Long.MAX_VALUE)
+                        && run.mightContain(key, Keys.getHash(key, key.length)));
+                readableCount++;
+            } catch (CorruptDataException _) {
+                cursor = new RunCursor(run);
+            }
+            MappingFaults.throwPendingError();
+        }
+        return readableCount;
+    }
+
     private static boolean detectsDamage(Supplier<Run> run, int damagedOffset) {
         try {
             Layer layer = new RunLayer(run.get(), null, 0, 0);
@@ -67,11 +116,11 @@ class RunDamageTest {
         }
     }
 
-    private static Run writeRun(RunDirectory directory) {
+    private static Run writeRun(RunDirectory directory, int keyCount, byte[] value) {
         DeltaBuffer buffer = new DeltaBuffer(0);
-        for (int number = 0; number < KEY_COUNT; number++) {
+        for (int number = 0; number < keyCount; number++) {
             ByteWriter delta = new ByteWriter(0);
-            DiffList.write(delta, new byte[] {1}, 1);
+            DiffList.write(delta, value, 1);
             buffer.add(createKey(number), delta.toByteArray());
         }
         var options = new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);

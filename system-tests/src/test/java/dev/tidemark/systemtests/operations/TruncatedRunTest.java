@@ -1,6 +1,5 @@
-package dev.tidemark.systemtests.issues;
+package dev.tidemark.systemtests.operations;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,16 +19,12 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-/** Open bugs of the worker's files. */
-@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class KnownStorageIssuesTest {
+class TruncatedRunTest {
     private static final int NODE_COUNT = 3;
     private static final int ROW_COUNT = 1_000;
     private static final int PAYLOAD_BYTES = 1_000;
 
-    /** The check can pass if a compaction has replaced the run before a read reaches it. */
     @Test
     void nodeSurvivesTheTruncationOfAnOpenRun() throws Exception {
         try (TestCluster cluster = TestCluster.start(NODE_COUNT, "partitions=1");
@@ -38,20 +33,15 @@ class KnownStorageIssuesTest {
                     connection,
                     "CREATE TABLE scans (id int PRIMARY KEY, payload text)",
                     "INSERT INTO scans SELECT n, n::text || repeat('x', %d) FROM generate_series(1, %d) n"
-                            .formatted(PAYLOAD_BYTES, ROW_COUNT),
-                    "SET statement_timeout = '5s'");
+                            .formatted(PAYLOAD_BYTES, ROW_COUNT));
             LocalNode node = cluster.getLocalCluster().getNode(NODE_COUNT);
             Path partitionDirectory = node.getDataDirectory().resolve("worker/partition-0");
 
-            allowFailure("K265", () -> {
-                TestCluster.waitUntil("a checkpoint contains the rows", () -> truncateRun(partitionDirectory));
-                Throwable readFailure = catchThrowable(() -> assertReplicasHaveAllRows(connection));
+            TestCluster.waitUntil("a checkpoint contains the rows", () -> truncateRun(partitionDirectory));
+            Throwable readFailure = catchThrowable(() -> assertReplicasHaveAllRows(connection));
 
-                assertThat(node.findProcess())
-                        .as("process of node %d", node.id())
-                        .isPresent();
-                assertThat(readFailure).isNull();
-            });
+            assertThat(node.findProcess()).as("process of node %d", node.id()).isPresent();
+            assertThat(readFailure).isNull();
         }
     }
 
