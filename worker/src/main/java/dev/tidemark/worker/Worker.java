@@ -18,6 +18,7 @@ import dev.tidemark.worker.replication.EntryApplier;
 import dev.tidemark.worker.replication.ReplicaContext;
 import dev.tidemark.worker.replication.ReplicaSupervisor;
 import dev.tidemark.worker.replication.SharedFollower;
+import dev.tidemark.worker.replication.UnidentifiedReplicas;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RecordFile;
@@ -156,6 +157,11 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** Returns the topology that the directory held when this worker opened it. */
     public Topology getInitialTopology() {
         return initialTopology;
+    }
+
+    /** Call it only for a directory that is not verified, before the first {@link #updateTopology}. */
+    public UnidentifiedReplicas getUnidentifiedReplicas() {
+        return new UnidentifiedReplicas(context);
     }
 
     public long getTopologyVersion() {

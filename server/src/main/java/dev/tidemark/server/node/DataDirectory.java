@@ -6,6 +6,8 @@ import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.support.AtomicFiles;
 import dev.tidemark.server.support.FilePermissions;
 import dev.tidemark.server.support.OperatorException;
+import dev.tidemark.worker.replication.UnidentifiedReplicas;
+import dev.tidemark.worker.replication.UnidentifiedReplicas.Origin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +42,11 @@ final class DataDirectory implements AutoCloseable {
 
     /** Whether the worker's directory existed without a log id, as in 0.3.0, and has not been compared with the cluster yet. */
     private boolean hasUnverifiedWorkerData;
+
+    /** An operation on the worker's files. */
+    interface FileTask<T> {
+        T run() throws IOException;
+    }
 
     private DataDirectory(Path path, ProcessLock lock) {
         this.path = path;
@@ -108,10 +115,18 @@ final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Ties a worker's directory that has no log id to the log of {@link #checkLogId}, and fails if its {@code stored} topology cannot be
-     * an earlier one of this cluster. Returns false while {@code current} has no partitions to compare.
+     * Ties a worker's directory that has no log id to the log of {@link #checkLogId}, and fails if its {@code stored} topology or its
+     * checkpoints cannot be this cluster's. Returns false while {@code current} has no partitions to compare, or the log does not answer.
+     *
+     * @param originProbe see {@link UnidentifiedReplicas#probeOrigin}
+     * @param replicaMover see {@link UnidentifiedReplicas#moveToSubdirectory}
      */
-    synchronized boolean verifyWorkerDirectory(Topology stored, Topology current, NodeConfig config) {
+    synchronized boolean verifyWorkerDirectory(
+            Topology stored,
+            Topology current,
+            NodeConfig config,
+            FileTask<Origin> originProbe,
+            FileTask<Path> replicaMover) {
         if (!hasUnverifiedWorkerData) {
             return true;
         }
@@ -122,23 +137,47 @@ final class DataDirectory implements AutoCloseable {
             Topology.Node storedNode = stored.nodes().get(config.id());
             if (stored.getPartitionCount() != current.getPartitionCount()
                     || (storedNode != null && !storedNode.address().equals(config.address()))) {
-                throw new OperatorException(
-                        "%s holds data from another cluster, which has %d partitions and the nodes %s; %s",
-                        getWorkerDirectory(),
-                        stored.getPartitionCount(),
-                        stored.nodes().values().stream()
-                                .map(Topology.Node::address)
-                                .toList(),
-                        WORKER_REMEDY);
+                throw createWorkerRefusal(stored);
             }
         }
-        hasUnverifiedWorkerData = false;
         try {
+            Origin origin = originProbe.run();
+            if (origin == Origin.NO_ANSWER) {
+                return false;
+            }
+            if (origin == Origin.OTHER_LOG || (origin == Origin.UNKNOWN && !mayPrecede(stored, current))) {
+                throw createWorkerRefusal(stored);
+            }
+            if (origin == Origin.UNKNOWN) {
+                Path target = replicaMover.run();
+                LOGGER.warn(
+                        "the worker's files have no log id and the log does not continue them, so they were moved to {}; delete them unless they are another cluster's",
+                        target);
+            }
+            hasUnverifiedWorkerData = false;
             storeLogId(Objects.requireNonNull(checkedLogId));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
         return true;
+    }
+
+    /** A cluster gives each topology a higher version, and never removes a node or changes its address. */
+    private static boolean mayPrecede(Topology stored, Topology current) {
+        return stored.equals(current)
+                || (stored.version() < current.version()
+                        && stored.nodes().values().stream()
+                                .allMatch(node -> current.nodes().get(node.id()) instanceof Topology.Node known
+                                        && known.address().equals(node.address())));
+    }
+
+    private OperatorException createWorkerRefusal(Topology stored) {
+        return new OperatorException(
+                "%s holds data from another cluster, which has %d partitions and the nodes %s; %s",
+                getWorkerDirectory(),
+                stored.getPartitionCount(),
+                stored.nodes().values().stream().map(Topology.Node::address).toList(),
+                WORKER_REMEDY);
     }
 
     /** Returns the id that {@link #checkLogId} recorded, or null. */

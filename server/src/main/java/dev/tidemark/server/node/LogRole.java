@@ -6,7 +6,6 @@ import dev.tidemark.commit.control.ControlledLog;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerService;
-import dev.tidemark.core.FailStop;
 import dev.tidemark.log.LogOptions;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.log.raft.RaftLog;
@@ -60,7 +59,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
                 registry);
         log.awaitClusterId().thenAccept(logIdListener).whenComplete((_, failure) -> {
             if (failure != null) {
-                FailStop.halt("setting 'data-dir' holds the data of another log; " + DataDirectory.REMEDY, failure);
+                NodeCommand.haltNode(
+                        "setting 'data-dir' holds the data of another log; " + DataDirectory.REMEDY, failure);
             }
         });
         sequencer.start(log);

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.ThreadScheduling;
@@ -17,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
@@ -82,8 +84,17 @@ public final class NodeCommand implements Callable<Integer> {
         if (thread.isVirtual()) {
             LoggerFactory.getLogger(NodeCommand.class).error("{} failed", thread, failure);
         } else {
-            FailStop.halt("thread " + thread.getName() + " failed", failure);
+            haltNode("thread " + thread.getName() + " failed", failure);
         }
+    }
+
+    /** A refused directory has the same exit status as at the start, although only the cluster's answer has revealed it. */
+    static void haltNode(String reason, Throwable failure) {
+        if (Throwables.getRootCause(failure) instanceof OperatorException refusal) {
+            System.err.println("tidemark: " + refusal.getMessage());
+            Runtime.getRuntime().halt(CommandLine.ExitCode.SOFTWARE);
+        }
+        FailStop.halt(reason, failure);
     }
 
     /** Closing only shortens failover and recovery, so a component that does not close in time is abandoned. */

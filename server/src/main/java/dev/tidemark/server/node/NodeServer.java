@@ -192,7 +192,12 @@ final class NodeServer implements AutoCloseable {
         }
         adoptLogId(response.logId());
         if (worker != null
-                && directory.verifyWorkerDirectory(worker.getInitialTopology(), controller.getTopology(), config)) {
+                && directory.verifyWorkerDirectory(
+                        worker.getInitialTopology(),
+                        controller.getTopology(),
+                        config,
+                        worker.getUnidentifiedReplicas()::probeOrigin,
+                        worker.getUnidentifiedReplicas()::moveToSubdirectory)) {
             worker.updateTopology(controller.getTopology());
             worker.updateLogTimestamps(response.logTimestampsByNodeId());
             if (response.available()) {

@@ -9,6 +9,7 @@ import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.TestSettings;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.worker.replication.UnidentifiedReplicas.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,14 +137,22 @@ class DataDirectoryTest {
             for (Topology foreign : List.of(
                     createTopology(config.id(), config.address(), 6),
                     createTopology(config.id(), new NodeAddress("other", 1), 4))) {
-                assertThatThrownBy(() -> directory.verifyWorkerDirectory(foreign, current, config))
+                assertThatThrownBy(() -> directory.verifyWorkerDirectory(
+                                foreign, current, config, () -> Origin.THIS_LOG, () -> path))
                         .hasMessageContaining("another cluster");
             }
-            assertThat(directory.verifyWorkerDirectory(current, Topology.UNINITIALIZED, config))
+            assertThat(directory.verifyWorkerDirectory(
+                            current, Topology.UNINITIALIZED, config, () -> Origin.THIS_LOG, () -> path))
+                    .isFalse();
+            Topology later = new Topology(current.version() + 1, current.nodes(), current.replicas());
+            assertThatThrownBy(() ->
+                            directory.verifyWorkerDirectory(later, current, config, () -> Origin.UNKNOWN, () -> path))
+                    .hasMessageContaining("another cluster");
+            assertThat(directory.verifyWorkerDirectory(current, current, config, () -> Origin.NO_ANSWER, () -> path))
                     .isFalse();
             assertThat(logIdFile).doesNotExist();
 
-            assertThat(directory.verifyWorkerDirectory(current, current, config))
+            assertThat(directory.verifyWorkerDirectory(current, current, config, () -> Origin.THIS_LOG, () -> path))
                     .isTrue();
             assertThat(logIdFile).content().startsWith("first");
         }

@@ -9,7 +9,6 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -101,9 +100,7 @@ class ForceRejoinTest {
                     cluster,
                     1,
                     "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.code");
-            Path snapshotFile =
-                    cluster.getLocalCluster().getNode(3).getDataDirectory().resolve("log/snapshot");
-            TestCluster.waitUntil("the log of node 3 is truncated", () -> Files.exists(snapshotFile));
+            cluster.waitUntilLogSnapshotContains(3, "pairs");
             // Without node 4, a commit proves that node 3 has everything so far.
             cluster.killNodes(4);
             execute(cluster, 1, "INSERT INTO accounts VALUES (101, 101)");

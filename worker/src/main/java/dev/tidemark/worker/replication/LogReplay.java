@@ -53,15 +53,19 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
         return null;
     }
 
-    /** Returns whether the log has the entry after {@code timestamp}. Throws {@link CancellationException} once {@code shouldStop} holds. */
-    boolean isReplayable(long timestamp, BooleanSupplier shouldStop) {
+    /**
+     * Returns the batch with which the log refuses to continue {@code timestamp}, or null if it has the next entry. Throws {@link
+     * CancellationException} once {@code shouldStop} holds.
+     */
+    LogFeed.@Nullable Batch findRefusal(long timestamp, BooleanSupplier shouldStop) {
         try (LogFeed.Cursor cursor = feed.openCursor(timestamp, Set.of())) {
             while (!shouldStop.getAsBoolean()) {
-                if (!(cursor.poll(POLL_TIMEOUT_MILLIS) instanceof LogFeed.Batch.Entries)) {
-                    return false;
+                LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
+                if (!(batch instanceof LogFeed.Batch.Entries)) {
+                    return batch;
                 }
                 if (cursor.isStartVerified()) {
-                    return true;
+                    return null;
                 }
             }
         } catch (InterruptedException _) {

@@ -171,7 +171,7 @@ public final class ReplicaSupervisor {
         String obstacle;
         try {
             obstacle = CheckpointRollback.tryRollBack(
-                    directory, survivingState, timestamp -> replay.isReplayable(timestamp, stopRequest::isDone));
+                    directory, survivingState, timestamp -> replay.findRefusal(timestamp, stopRequest::isDone) == null);
         } catch (CancellationException _) {
             return;
         }
