@@ -96,13 +96,22 @@ final class CorrelatedScanNode implements Node {
             UpdateCursor loadRows(List<Row> leftRows, long timestamp) {
                 Set<Bytes> keys = new HashSet<>();
                 RangeSet<Bytes> ranges = TreeRangeSet.create();
-                leftRows.forEach(row -> addCondition(evaluateCondition(row), keys, ranges));
+                // An IN list multiplies the keys of each row, so they are counted row by row.
+                long countedBytes = 0;
+                for (Row row : leftRows) {
+                    addCondition(evaluateCondition(row), keys, ranges);
+                    long addedBytes = (long) RANGE_BYTES
+                                    * (keys.size() + ranges.asRanges().size())
+                            - countedBytes;
+                    execution.reserveBytes(addedBytes);
+                    countedBytes += addedBytes;
+                }
                 long load = loadCount++;
                 List<KeyCondition> conditions = trackRanges(ranges, load);
                 // No range ends inside a key of all columns.
                 keys.removeIf(key -> loadsByRange.get(key) != null);
                 keys.forEach(key -> loadsByRange.put(createPrefixRange(key), load));
-                execution.reserveBytes((long) RANGE_BYTES * (keys.size() + conditions.size()));
+                execution.reserveBytes((long) RANGE_BYTES * (keys.size() + conditions.size()) - countedBytes);
                 if (!keys.isEmpty()) {
                     conditions.add(new KeyCondition.Equal(columns, keys));
                 }
