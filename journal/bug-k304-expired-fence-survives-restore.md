@@ -7,5 +7,6 @@
 **Cause.** The restore leaves a fence that workers may discard at any time, and omits the backup's outcome. Readers still trusted that fence.
 
 **Fix.** `OutcomeReader` ignores such a fence from before a restore, so the id reads `unknown` and gets TM003. Both use `OutcomeHorizon.isDiscardable`, which also waits for the id's own time, so an ignored fence never lets its id commit.
+The restore also deletes the fence of an id that had expired before the backup, as the tester suspected it should.
 
-**Test.** `RestoreTest.expiredLookUpOnTheTargetDoesNotDenyARestoredWrite`.
+**Test.** `RestoreTest.expiredLookUpOnTheTargetDoesNotDenyARestoredWrite` and `lookUpOnTheTargetDoesNotDenyAnIdThatExpiredBeforeTheBackup`.

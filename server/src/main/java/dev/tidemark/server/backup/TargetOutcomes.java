@@ -63,10 +63,16 @@ final class TargetOutcomes {
     private Set<StoredRow> findConflicts(Path file, BackupFile.Summary backup) throws IOException {
         Map<TransactionId, StoredRow> rowsById = readRequestRows();
         Set<StoredRow> conflicts = new HashSet<>();
-        if (backup.outcomeHorizon() == null) {
-            // The backup has no outcomes, and may have the write of any id.
-            rowsById.values().stream().filter(TargetOutcomes::isFence).forEach(conflicts::add);
-        } else if (!rowsById.isEmpty()) {
+        OutcomeHorizon horizon = backup.outcomeHorizon();
+        // The backup may have the write of any id whose outcome it has not retained.
+        rowsById.forEach((id, stored) -> {
+            if (isFence(stored)
+                    && (horizon == null
+                            || (id instanceof TransactionId.Request request && horizon.isExpired(request)))) {
+                conflicts.add(stored);
+            }
+        });
+        if (horizon != null && !rowsById.isEmpty()) {
             BackupFile.readFile(file, block -> {
                 if (hasOutcomes(block)) {
                     block.rows().forEach(row -> collectConflicts(row, rowsById, conflicts));

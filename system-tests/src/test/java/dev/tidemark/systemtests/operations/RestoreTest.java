@@ -220,6 +220,27 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void lookUpOnTheTargetDoesNotDenyAnIdThatExpiredBeforeTheBackup() throws Exception {
+        try (TestCluster source = TestCluster.start(1, "partitions=4", "outcome-retention-seconds=2");
+                TestCluster target = TestCluster.start(1, "partitions=4");
+                WireClient client = WireClient.connect(source.getSqlPort(1))) {
+            long idMillis = System.currentTimeMillis();
+            String lookUp = "SELECT status FROM tidemark.outcome('timed:" + idMillis + ":payment')";
+            TestCluster.waitUntil(
+                    "the id has expired",
+                    () -> Long.parseLong(client.queryRow(
+                                    "SELECT retained_since FROM tidemark.outcome('timed:" + idMillis + ":probe')"))
+                            > idMillis * 1_000);
+            source.runBackupCommand("create", directory.resolve("expired")).getSuccessfulOutput();
+            assertThat(queryText(target, lookUp)).isEqualTo("not_committed");
+
+            restoreBackup("expired", target).getSuccessfulOutput();
+
+            assertThat(queryText(target, lookUp)).isEqualTo("unknown");
+        }
+    }
+
     /** The header's record follows the magic number, the version, its length and its checksum. */
     private static int findHeaderEnd(byte[] backup) {
         return 4 * Integer.BYTES + ByteBuffer.wrap(backup).getInt(2 * Integer.BYTES);
