@@ -8,6 +8,8 @@
 
 **Fix.** Inside BEGIN, `StatementExecutor.startBoundQueries` starts and suspends the bound queries before a write, DDL or SAVEPOINT runs. Nothing else changes what they read, because the block has one snapshot. A query with side effects still waits for its Execute.
 
-**Cost.** An error in starting such a query fails the statement that caused the start.
+The first fix threw the query's error at once. Its tester, a model, showed that this failed SAVEPOINT itself, so an application that expected the error inside the savepoint lost its transaction. The portal now keeps the error for its Execute.
 
-**Test.** `test_cursor_reads_the_state_at_its_opening` and `test_cursor_outlasts_an_error_in_a_later_savepoint` in `check_asyncpg.py`.
+**Cost.** Like DECLARE, the start reads the first rows. That counts toward the timeout of the statement that caused it, and COMMIT validates them even if the client never fetches.
+
+**Test.** `test_cursor_reads_the_state_at_its_opening`, `test_cursor_outlasts_an_error_in_a_later_savepoint` and `test_error_of_a_cursor_fails_only_its_fetch` in `check_asyncpg.py`.

@@ -95,6 +95,18 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
                     await connection.execute("SELECT 1 / id FROM parcels")
             self.assertEqual(len(await cursor.fetch(200)), 100)
 
+    async def test_error_of_a_cursor_fails_only_its_fetch(self):
+        async with self.pool.acquire() as connection:
+            await connection.execute("SET tidemark.pipeline_mode = atomic")
+            for parcel_id, clause in ((100, ""), (101, "FOR UPDATE")):
+                async with connection.transaction():
+                    await connection.execute("INSERT INTO parcels VALUES ($1, 0)", parcel_id)
+                    cursor = await connection.cursor(f"SELECT 1 / id FROM parcels {clause}")
+                    with self.assertRaises(asyncpg.DivisionByZeroError):
+                        async with connection.transaction():
+                            await cursor.fetch(200)
+            self.assertEqual(await connection.fetchval("SELECT count(*) FROM parcels"), 102)
+
     async def test_errors_have_their_class(self):
         with self.assertRaises(asyncpg.UniqueViolationError):
             await self.pool.execute("INSERT INTO parcels VALUES ($1, 0)", 5)

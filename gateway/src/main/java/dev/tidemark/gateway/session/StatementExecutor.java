@@ -128,9 +128,25 @@ final class StatementExecutor {
                     && plan.localQuery() == null
                     && plan.settingChanges().isEmpty()
                     && !plan.planned().callsSystemFunction()) {
-                startPortal(portal, 0, Position.BOUND);
-                machine.flushResults();
+                startBoundQuery(portal);
             }
+        }
+    }
+
+    /** Keeps the error of {@code portal} for its Execute message, which a later savepoint may protect. */
+    private void startBoundQuery(Portal portal) {
+        machine.flushResults();
+        try {
+            startPortal(portal, 0, Position.BOUND);
+            machine.flushResults();
+        } catch (SqlException e) {
+            resources.activity().getCancellation().throwIfCancelled();
+            UpdateCursor failure = Cursors.create(
+                    () -> {
+                        throw e;
+                    },
+                    () -> {});
+            results.suspendResult(portal, new StatementResult(0, failure));
         }
     }
 
