@@ -8,6 +8,7 @@ import dev.tidemark.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,7 @@ class BacklogRecoveryTest {
                 cluster.commitEntries(ENTRIES_PER_MEGABYTE, SECTION_BYTES);
                 awaitDisk(cluster.getReplica(holder), cluster.getReplica(others.getLast()));
             }
-            List<Long> acknowledged = cluster.getReplica(holder).stateMachine().getTimestamps();
+            List<Long> acknowledged = cluster.awaitConvergence().stateMachine().getTimestamps();
             cluster.killAll();
             for (NodeAddress address : losesBothDisks ? others : List.of(others.getLast())) {
                 cluster.wipeDisk(address);
@@ -62,7 +63,18 @@ class BacklogRecoveryTest {
     /** Truncating the store directly prolongs the moment at which JRaft has checked an index that the store then lacks. */
     @Test
     void followerContinuesFromTheSnapshotIfItsNextEntryIsTruncatedDuringTheRead() throws IOException {
-        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+        boolean isInstalled = false;
+        for (int attempt = 0; attempt < 3 && !isInstalled; attempt++) {
+            isInstalled = tryInstallSnapshot(directory.resolve("attempt" + attempt));
+        }
+        assertThat(isInstalled)
+                .as("a leader keeps its term until the follower has its snapshot")
+                .isTrue();
+    }
+
+    /** Returns false if an election replaced the leader first, because the other replica's log is not truncated. */
+    private static boolean tryInstallSnapshot(Path clusterDirectory) throws IOException {
+        try (LogCluster cluster = new LogCluster(clusterDirectory, 3).startAll()) {
             LogCluster.Replica leader = cluster.awaitConvergence();
             NodeAddress wiped = cluster.listOthers(leader.address()).getFirst();
             cluster.commitEntries(50, 2000);
@@ -74,18 +86,21 @@ class BacklogRecoveryTest {
             assertThat(leader.log().getStatus().firstIndex()).isGreaterThan(1);
 
             LogCluster.Replica follower = cluster.startReplica(wiped);
+            BooleanSupplier isReplaced =
+                    () -> !cluster.findLeader().orElse(leader).equals(leader);
             waitUntil(
                     "the follower asks for entries",
-                    () -> follower.log().getStatus().role() == LogStatus.Role.CATCHING_UP);
+                    () -> follower.log().getStatus().role() == LogStatus.Role.CATCHING_UP || isReplaced.getAsBoolean());
             waitUntil("the follower installs a snapshot", () -> {
                 leader.log()
                         .allowTruncation(cluster.commitEntries(1, 10).getLast().lastTimestamp());
-                return follower.stateMachine().getRestoreCount() > 0;
+                return follower.stateMachine().getRestoreCount() > 0 || isReplaced.getAsBoolean();
             });
 
             cluster.awaitConvergence();
             assertThat(follower.stateMachine().getTimestamps())
                     .isEqualTo(leader.stateMachine().getTimestamps());
+            return follower.stateMachine().getRestoreCount() > 0;
         }
     }
 

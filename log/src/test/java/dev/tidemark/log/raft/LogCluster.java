@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 final class LogCluster implements AutoCloseable {
     static final long TIMEOUT_MILLIS = 30_000;
 
+    private static final int MAX_APPEND_ATTEMPTS = 3;
     private static final int SEGMENT_BYTES = 64 << 10;
     private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
     /** Keeps entry timestamps unique across terms, so that a lost entry cannot be mistaken for its replacement. */
@@ -187,13 +188,15 @@ final class LogCluster implements AutoCloseable {
         return leader.get();
     }
 
-    /** Waits until every running replica has passed its rejoin gate and applied what the leader has. */
+    /** Waits until every running replica has passed its rejoin gate, is in the leader's term and has applied what the leader has. */
     Replica awaitConvergence() {
         waitUntil("convergence", () -> {
-            long lastTimestamp = awaitLeader().stateMachine().getLastTimestamp();
+            RecordingStateMachine leader = awaitLeader().stateMachine();
+            long lastTimestamp = leader.getLastTimestamp();
             return replicas.values().stream()
                     .map(replica -> replica.log().getStatus())
                     .allMatch(status -> status.lastTimestamp() == lastTimestamp
+                            && status.term() == leader.getLeadingTerm()
                             && (status.role() == LogStatus.Role.LEADER || status.role() == LogStatus.Role.FOLLOWER));
         });
         return awaitLeader();
@@ -203,7 +206,10 @@ final class LogCluster implements AutoCloseable {
         return addresses.stream().filter(other -> !other.equals(address)).toList();
     }
 
-    /** Appends {@code count} entries, all in flight at once, and returns them once they are committed. */
+    /**
+     * Appends {@code count} entries, all in flight at once, and returns them once they are committed. A slow disk or processor can
+     * cause an election at any time. The next leader must then hold every acknowledged entry, and receives those that it lacks.
+     */
     List<LogEntry> commitEntries(int count, int sectionBytes) {
         Replica leader = awaitLeader();
         List<LogEntry> entries = new ArrayList<>();
@@ -213,13 +219,36 @@ final class LogCluster implements AutoCloseable {
                             ? leader.createNextEntry(sectionBytes)
                             : createEntry(entries.getLast().lastTimestamp(), sectionBytes));
         }
-        entries.stream()
-                .map(leader::appendEntry)
-                .toList()
-                .forEach(result -> assertThat(result)
-                        .succeedsWithin(Duration.ofMillis(TIMEOUT_MILLIS))
-                        .isEqualTo(new AppendResult.Committed()));
+        List<LogEntry> missing = entries;
+        for (int attempt = 0; attempt < MAX_APPEND_ATTEMPTS && !missing.isEmpty(); attempt++) {
+            missing = appendEntries(missing);
+        }
+        assertThat(missing.size())
+                .as("uncommitted entries after %d terms", MAX_APPEND_ATTEMPTS)
+                .isZero();
         return entries;
+    }
+
+    /** Returns the {@code entries} that an election has discarded. Fails if one is not acknowledged and no election follows. */
+    private List<LogEntry> appendEntries(List<LogEntry> entries) {
+        Replica leader = awaitLeader();
+        long term = leader.stateMachine().getLeadingTerm();
+        List<CompletableFuture<AppendResult>> results = entries.stream()
+                .map(entry -> leader.log().compareAndAppend(term, entry))
+                .toList();
+        results.forEach(result -> assertThat(result).succeedsWithin(Duration.ofMillis(TIMEOUT_MILLIS)));
+        List<Long> acknowledged = IntStream.range(0, entries.size())
+                .filter(index -> results.get(index).join() instanceof AppendResult.Committed)
+                .mapToObj(index -> entries.get(index).lastTimestamp())
+                .toList();
+        if (acknowledged.size() == entries.size()) {
+            return List.of();
+        }
+        List<Long> committed = awaitLeaderAfter(term).stateMachine().getTimestamps();
+        assertThat(acknowledged).isSubsetOf(committed);
+        return entries.stream()
+                .filter(entry -> !committed.contains(entry.lastTimestamp()))
+                .toList();
     }
 
     @Override

@@ -85,6 +85,18 @@ class RaftLogTest {
     }
 
     @Test
+    void entriesThatAnElectionDiscardsCommitOnceUnderTheNextLeader() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.getNetwork().isolateNode(cluster.awaitConvergence().address());
+            List<LogEntry> entries = cluster.commitEntries(3, 10);
+            cluster.getNetwork().healPartitions();
+
+            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps())
+                    .isEqualTo(entries.stream().map(LogEntry::lastTimestamp).toList());
+        }
+    }
+
+    @Test
     void electsAnotherLeaderWhenOnlyTheLeadersInboundLinksAreCut() {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
             LogCluster.Replica oldLeader = cluster.awaitConvergence();
