@@ -46,5 +46,11 @@ No login failed in the completed runs, so they do not show that the last change 
 **Open.** Most UPDATEs still reach their timeout of 120 s, behind 10,000 earlier INSERTs that these cores run at about 80 a second. Scans and statements of more
 than a 32nd of the pool still wait 3 s for each queued client that does not read. The heap is still nearly full for 20 s.
 
+One later run, on three cores of a shared machine, passed in 10 minutes: all 200 logins and 20 UPDATEs completed, and the slowest point write took 8.7 s.
+
+The wait behind clients that do not read follows from two rules: large work runs in arrival order, and such a client keeps its memory for 3 s. Whether a queued client will read is
+unknown until its result exists. Removing the wait means dropping a rule or spilling unsent results to disk, and we tried neither.
+
 **Tests.** `MemoryBoundsTest.smallQueryDoesNotWaitForEachQueuedClientThatDoesNotRead`; `MemoryPoolTest.moderateWorkPassesALargeWaiterWithoutDelayingIt`;
-`CarrierLoopTest`. `KnownMemoryIssuesTest.largeQueryDoesNotWaitForEachQueuedClientThatDoesNotRead` is expected to fail.
+`CarrierLoopTest`; `CapacityPoolTest.waiterCountsInTheMemoryPool`; `NodeResourcesTest`; `LoginTimeoutTest`. The last five were seen to fail without their changes.
+`KnownMemoryIssuesTest.largeQueryDoesNotWaitForEachQueuedClientThatDoesNotRead` is expected to fail.

@@ -10,7 +10,7 @@
 gateway every 10 s (`PausedGateways`). The host of a paused process accepts the connection, and the hold stays for its 30 minutes.
 
 **Rejected.** Keeping the hold of an unreachable gateway too. A frozen or cut-off host looks like a lost one, so every lost host would make all workers retain 30 minutes of row versions.
-Such an outage beyond `worker-down-seconds` still ends a transaction, as `docs/limits.md` says.
+The fix of [K355](bug-k355-unreachable-gateway-loses-snapshot.md) accepts that cost.
 
 **Cost.** After the loss of a gateway, history is discarded up to 50 s later. A paused gateway retains up to 30 minutes of history, even without an open transaction.
 

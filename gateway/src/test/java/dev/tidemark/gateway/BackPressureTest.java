@@ -253,6 +253,24 @@ class BackPressureTest extends GatewayFixture {
     }
 
     @Test
+    void parametersOfIdleTransactionsLeaveRoomForRunningStatements() {
+        Gateway small = startSmallGateway(2_000);
+        String transcript = "";
+        while (!transcript.contains("E(")) {
+            WireClient idle = connectTo(small);
+            idle.addStatements("BEGIN").addParse("s", "INSERT INTO t VALUES (1, length($1::text))");
+            for (int index = 0; index < 20 && !transcript.contains("E("); index++) {
+                transcript = idle.addBind("", "s", "x".repeat(50_000))
+                        .addExecute("", 0)
+                        .sync();
+            }
+        }
+        assertThat(transcript).endsWith("E(53000) Z(E)");
+        assertThat(connectTo(small).queryRow("SELECT length('" + "x".repeat(50_000) + "')"))
+                .isEqualTo("50000");
+    }
+
+    @Test
     void splitsLongPipelineIntoBoundedRounds() {
         client.addParse("s", "UPDATE t SET v = $1");
         for (int index = 0; index < 2_500; index++) {

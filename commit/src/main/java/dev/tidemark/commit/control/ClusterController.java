@@ -323,6 +323,8 @@ public final class ClusterController {
                                 GATEWAY_TIMEOUT_MILLIS,
                                 options.workerDownTimeout().toMillis())
                 || (silentMillis < retention.getMaxHistoryAge().toMillis()
+                        && log.getState().topology().listNodes(Role.GATEWAY).stream()
+                                .anyMatch(node -> node.id() == gateway.id())
                         && pausedGateways.mayBePaused(gateway, nowMillis));
     }
 

@@ -26,6 +26,6 @@ public interface ControlledLog {
 
     CompletableFuture<?> changeReplicas(List<NodeAddress> replicas);
 
-    /** Completes with whether {@code address} accepts a TCP connection, and never fails. */
+    /** Completes with true unless the host of {@code address} refuses a TCP connection, and never fails. */
     CompletableFuture<Boolean> probePort(NodeAddress address);
 }

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells a paused gateway process, whose host still accepts connections to its port, from a lost one. Not thread-safe. */
+/** Tells a paused or unreachable gateway process from one that has ended, whose host refuses connections to its port. Not thread-safe. */
 final class PausedGateways {
     /** Each probe stays in the accept queue of a paused process. */
     static final long PROBE_INTERVAL_MILLIS = 10_000;
@@ -19,7 +19,7 @@ final class PausedGateways {
         this.log = log;
     }
 
-    /** Returns true until a probe of the silent {@code node} has failed. */
+    /** Returns true until a probe of the silent {@code node} has been refused. */
     boolean mayBePaused(Node node, long nowMillis) {
         Probe probe = probesByNodeId.get(node.id());
         if (probe == null

@@ -180,6 +180,21 @@ class ClusterControllerTest {
     }
 
     @Test
+    void keepsNoHistoryForADrainedGateway() {
+        SimulatedController cluster = startCluster(4, 3);
+        long readTimestamp = cluster.getState().lastTimestamp();
+        cluster.nodes.get(4).oldestReadTimestamp = readTimestamp;
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes.get(4).running = false;
+        cluster.nodes.get(4).paused = true;
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.multipliedBy(2));
+        assertThat(cluster.getState().since()).isLessThanOrEqualTo(readTimestamp);
+        cluster.controller.assignRoles(new AssignRoles(4, Set.of()));
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.getState().since()).isGreaterThan(readTimestamp);
+    }
+
+    @Test
     void keepsHistoryForABackupWhileItRenewsItsHold() {
         SimulatedController cluster = startCluster(3, 3);
         long backupTimestamp = cluster.getState().lastTimestamp();

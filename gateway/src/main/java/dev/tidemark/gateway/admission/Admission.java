@@ -3,6 +3,7 @@ package dev.tidemark.gateway.admission;
 import dev.tidemark.core.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The capacity of one gateway. Each kind of work has its own pool, so that a flood of one kind, or clients that stop reading,
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.Tags;
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
  * @param memory what sessions, planning and statements count their bytes in
+ * @param transactionInputBytes the texts and parameters that large open transactions keep, which also count in {@code memory}
  * @param maxWaitMillis the timeout of a wait for a permit or for the memory of a message. Large work has a multiple of it.
  */
 public record Admission(
@@ -25,6 +27,7 @@ public record Admission(
         CapacityPool tableFreeQueries,
         CapacityPool streams,
         MemoryPool memory,
+        AtomicLong transactionInputBytes,
         long maxWaitMillis) {
     /** Enough to fill every replication round, and few enough that no queue behind the gateway reaches a timeout. */
     private static final int MAX_RUNNING_STATEMENTS = 1024;
@@ -60,6 +63,7 @@ public record Admission(
                         "concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, null, meters),
                 new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, memory, meters),
                 memory,
+                new AtomicLong(),
                 maxWaitMillis);
     }
 

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -25,14 +26,18 @@ public final class MemoryAccount {
 
     private final MemoryContext context;
     private final long maxInputBytes;
+    private final AtomicLong gatewayTransactionBytes;
     private Supplier<Cancellation> cancellation = () -> NEVER_CANCELLED;
     private long usedBytes;
     private long reservedBytes;
+    /** The part of {@link #usedBytes} that evaluated writes keep until their transaction ends. */
+    private long transactionBytes;
 
     public MemoryAccount(Admission admission) {
         context = admission.memory().openContext(() -> cancellation.get(), admission.maxWaitMillis());
         context.addBytes(SESSION_BYTES);
         maxInputBytes = admission.memory().getCapacityBytes() / 16 * 5 + MemoryPool.SMALL_BYTES;
+        gatewayTransactionBytes = admission.transactionInputBytes();
     }
 
     /** Sets what ends a wait for memory. {@code supplier} is called only if the account waits, and then repeatedly. */
@@ -76,8 +81,45 @@ public final class MemoryAccount {
         usedBytes += bytes;
     }
 
+    /** Throws 53000 if, with {@code bytes} more, the gateway's large transactions would keep over twice the limit of one session. */
+    public void checkTransactionBytes(long bytes) {
+        long growthBytes = computeSharedChangeBytes(transactionBytes + bytes);
+        if (growthBytes > 0 && gatewayTransactionBytes.get() + growthBytes > 2 * maxInputBytes) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "the gateway is overloaded: the statements and parameters of open transactions exceed their limit of %d bytes"
+                            .formatted(2 * maxInputBytes));
+        }
+    }
+
+    /** As {@link #restoreBytes}, for a write that its transaction keeps. */
+    public void addTransactionBytes(long bytes) {
+        restoreBytes(bytes);
+        setTransactionBytes(transactionBytes + bytes);
+    }
+
+    public void releaseTransactionBytes(long bytes) {
+        releaseBytes(bytes);
+        setTransactionBytes(transactionBytes - bytes);
+    }
+
+    private void setTransactionBytes(long bytes) {
+        long changeBytes = computeSharedChangeBytes(bytes);
+        transactionBytes = bytes;
+        if (changeBytes != 0) {
+            gatewayTransactionBytes.addAndGet(changeBytes);
+        }
+    }
+
+    /** Returns how {@code newBytes} as {@link #transactionBytes} change the gateway's total, which omits small transactions. */
+    private long computeSharedChangeBytes(long newBytes) {
+        return (newBytes > MemoryPool.SMALL_BYTES ? newBytes : 0)
+                - (transactionBytes > MemoryPool.SMALL_BYTES ? transactionBytes : 0);
+    }
+
     /** Ends the account. */
     public void releaseAll() {
+        setTransactionBytes(0);
         context.close();
     }
 }

@@ -9,18 +9,20 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plans and planning errors behind the results that a client has received for statements which its {@link Workspace} does not
  * hold: streamed queries, and statements that failed whatever the data. Not thread-safe.
  */
 public final class CatalogDependencies {
-    /** Each failure retains its statement, which no memory context counts. */
+    /** Each failure retains its statement, which is counted only for a write that was queued. */
     private static final int MAX_FAILURE_COUNT = 64;
 
     private final Map<ExecutablePlan, Function<Catalog, ExecutablePlan>> planners = new IdentityHashMap<>(0);
     private final List<PlanningError> planningErrors = new ArrayList<>(0);
     private int failureCount;
+    private @Nullable Function<Catalog, ?> lastFailurePlanner;
 
     /** Whether a dependency was not retained, so that every other catalog is invalid. */
     private boolean incomplete;
@@ -55,13 +57,13 @@ public final class CatalogDependencies {
 
     /** Adds {@code plan} of a statement that fails at every timestamp. */
     void addFailingPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
-        if (!planners.containsKey(plan) && tryCountFailure()) {
+        if (!planners.containsKey(plan) && tryCountFailure(planner)) {
             addPlan(plan, planner);
         }
     }
 
     void addPlanningError(SqlError error, Function<Catalog, ?> planner) {
-        if (tryCountFailure()) {
+        if (tryCountFailure(planner)) {
             planningErrors.add(new PlanningError(error, planner));
         }
     }
@@ -75,8 +77,16 @@ public final class CatalogDependencies {
                         .allMatch(failure -> hasSameError(failure.error(), failure.planner(), catalog));
     }
 
-    private boolean tryCountFailure() {
+    /** Returns whether {@code planner} is that of the last failure that was retained. */
+    boolean isLastFailure(Function<Catalog, ?> planner) {
+        return planner.equals(lastFailurePlanner);
+    }
+
+    private boolean tryCountFailure(Function<Catalog, ?> planner) {
         incomplete |= ++failureCount > MAX_FAILURE_COUNT;
+        if (!incomplete) {
+            lastFailurePlanner = planner;
+        }
         return !incomplete;
     }
 }

@@ -178,7 +178,6 @@ final class ClusterTransaction implements Transaction {
     @Override
     public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {
         beginCall(cancellation);
-
         Workspace current = openWorkspaceForWrites();
         removeUnanswered(current);
         statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
@@ -337,6 +336,11 @@ final class ClusterTransaction implements Transaction {
         if (!CatalogDependencies.hasSameError(error, planner, current.getLive().getCatalog())) {
             validationError = new Workspace.PlanChangedException().toError();
         }
+    }
+
+    @Override
+    public boolean retainsFailedWrite(Statement failed) {
+        return workspace != null && workspace.retainsFailure(failed);
     }
 
     @Override

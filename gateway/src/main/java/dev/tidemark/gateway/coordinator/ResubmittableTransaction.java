@@ -158,6 +158,11 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public boolean retainsFailedWrite(Statement failed) {
+        return delegate.retainsFailedWrite(failed);
+    }
+
+    @Override
     public void enableAtomicMode() {
         delegate.enableAtomicMode();
     }

@@ -82,6 +82,11 @@ public interface Transaction extends AutoCloseable {
     /** Declares that DDL may follow the next buffered writes, and must then read their rows however many they are. */
     default void expectDdl() {}
 
+    /** Returns whether {@code failed}, for which {@link #bufferWrite} has just thrown, is kept so that the commit can validate its error. */
+    default boolean retainsFailedWrite(Statement failed) {
+        return false;
+    }
+
     /** Ends a transaction, but not a unit of commit, with the last buffered write. */
     void endBufferedTransaction(TransactionId id);
 

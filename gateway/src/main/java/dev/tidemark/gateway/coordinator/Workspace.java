@@ -171,6 +171,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return index < statements.size() && statements.get(index) == statement;
     }
 
+    /** Returns whether {@code failed}, which is the last statement that was evaluated, is kept to validate its error. */
+    boolean retainsFailure(Statement failed) {
+        return (!statements.isEmpty() && hasStatement(statements.size() - 1, failed))
+                || dependencies.isLastFailure(failed.planner());
+    }
+
     void truncateStatements(int statementCount) {
         live.truncateStatements(statementCount);
         statements.subList(statementCount, statements.size()).clear();

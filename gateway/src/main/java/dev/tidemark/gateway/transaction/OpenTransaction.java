@@ -182,18 +182,28 @@ final class OpenTransaction {
     StatementResult bufferWrite(Statement statement, long statementBytes) {
         throwIfFailed();
         writeAttempted = true;
+        resources.memory().checkTransactionBytes(statementBytes);
         recordAccess(statement);
         StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
             try {
                 return transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation());
+            } catch (SqlException e) {
+                if (transaction.retainsFailedWrite(statement)) {
+                    addBufferedBytes(statementBytes);
+                }
+                throw e;
             } finally {
                 reportReadTimestamp();
             }
         });
         bufferedCount++;
-        bufferedBytes += statementBytes;
-        resources.memory().restoreBytes(statementBytes);
+        addBufferedBytes(statementBytes);
         return retainResult(result);
+    }
+
+    private void addBufferedBytes(long statementBytes) {
+        bufferedBytes += statementBytes;
+        resources.memory().addTransactionBytes(statementBytes);
     }
 
     void endBufferedTransaction(TransactionId id) {
@@ -263,7 +273,7 @@ final class OpenTransaction {
     void release() {
         if (--referenceCount == 0) {
             transaction.close();
-            resources.memory().releaseBytes(bufferedBytes);
+            resources.memory().releaseTransactionBytes(bufferedBytes);
         }
     }
 

@@ -14,8 +14,6 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,14 +109,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
     public CompletableFuture<Boolean> probePort(NodeAddress address) {
         NodeAddress route = peerRoutes.getOrDefault(address, address);
         return CompletableFuture.supplyAsync(
-                () -> {
-                    try (Socket socket = new Socket()) {
-                        socket.connect(new InetSocketAddress(route.host(), route.port()), PROBE_TIMEOUT_MILLIS);
-                        return true;
-                    } catch (IOException _) {
-                        return false;
-                    }
-                },
+                () -> !PortProbe.isRefused(route, PROBE_TIMEOUT_MILLIS),
                 Thread.ofPlatform().name("port-probe").daemon()::start);
     }
 

@@ -115,6 +115,26 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
     }
 
+    /** The transaction keeps each failed write to validate its error: a duplicate key, or a NULL in a text of its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "NULL"})
+    void failedWritesCountTowardTheLimitOfTheirSession(String key) throws Exception {
+        executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY, n int)", "INSERT INTO sizes VALUES (1, 0)");
+        try (WireClient client = WireClient.connect(cluster.getSqlPort(1))) {
+            String transcript = client.runQuery("BEGIN; SAVEPOINT attempt");
+            for (int index = 0; index < 40 && !transcript.contains("E(54000)"); index++) {
+                transcript = client.addStatements("ROLLBACK TO attempt")
+                        .addParse("", "INSERT INTO sizes AS s%d VALUES (%s, length($1::text))".formatted(index, key))
+                        .addBind("", "", "x".repeat(5_000_000))
+                        .addExecute("", 0)
+                        .sync();
+            }
+            assertThat(transcript).contains("E(54000)");
+            assertThat(client.runQuery("ROLLBACK TO attempt; INSERT INTO sizes VALUES (2, 0); COMMIT"))
+                    .endsWith("C(COMMIT) Z(I)");
+        }
+    }
+
     /** Each result is read completely when its cursor is declared, and together they exceed the pool. */
     @Test
     void idleCursorsOfCompleteResultsYieldToOtherStatements() throws Exception {

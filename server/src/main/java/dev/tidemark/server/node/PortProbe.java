@@ -1,0 +1,25 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.transport.NodeAddress;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+
+/** Tells a process that has ended from one that may be paused or cut off. */
+final class PortProbe {
+    private PortProbe() {}
+
+    /** Returns whether the host refuses a connection to {@code address} within {@code timeoutMillis}. */
+    static boolean isRefused(NodeAddress address, int timeoutMillis) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), timeoutMillis);
+            return false;
+        } catch (ConnectException _) {
+            return true;
+        } catch (IOException _) {
+            // A timeout, a missing route or an unresolved name says nothing about the process.
+            return false;
+        }
+    }
+}
