@@ -8,6 +8,8 @@
 
 **Fix.** The catalog records these three changes for the history retention, and `checkDefinedAt` refuses a subscription without a snapshot from before them. The entries have negative ids in the existing map, so the stored format stays.
 A column that only a `*` of the result stands for is exempt: it changes no other value, and the client gets the new list of columns.
+The tester of this fix, a model, showed that a dropped column does change other values, through DISTINCT or `ORDER BY 2 LIMIT`. A text with a `*` now cannot resume across DROP COLUMN, and `DISTINCT *` depends on the list of columns.
+The control in `subscriptionDoesNotResumeWithOtherImplicitColumns`, which resumed a whole table across such a change, now names its columns.
 
 **Rejected.** Retiring the name again only if it is already retired fails once the rename's entry has expired. Ending a subscription at every rename breaks programs of 0.3.0.
 

@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
 import java.util.HashMap;
@@ -66,13 +67,22 @@ final class SubscriptionText {
         if (!planned.namedColumns().keySet().equals(namedColumns.keySet())
                 || !names.entriesDiffering().isEmpty()
                 || ((usesOtherColumns || !names.entriesOnlyOnLeft().isEmpty())
-                        && !PlanTerms.haveSameTerms(plan, action.plan()))) {
+                        && (!PlanTerms.haveSameTerms(plan, action.plan())
+                                || countGroupKeys(plan) != countGroupKeys(action.plan())))) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE, "DDL has changed what the text of the subscription's query means");
         }
         plan = action.plan();
         namedColumns = planned.namedColumns();
         meanings = currentMeanings;
+    }
+
+    /** The terms do not show that a new result column also splits the groups of {@code DISTINCT *}. */
+    private static int countGroupKeys(Plan node) {
+        return (node instanceof Plan.Aggregate aggregate ? aggregate.keys().size() : 0)
+                + Plans.getInputs(node).stream()
+                        .mapToInt(SubscriptionText::countGroupKeys)
+                        .sum();
     }
 
     /** Returns the id of each named relation, and the position of each named column. */

@@ -66,10 +66,14 @@ public final class SchemaTracker implements RelationResolver {
 
     /** Returns whether the text of {@code query} can give other rows, with the same result columns, once a table has gained or lost a column. */
     public boolean dependsOnColumnLists(QueryNode query) {
-        long resultStarCount = query.body() instanceof QueryNode.Select select
+        long resultStarCount = query.body() instanceof QueryNode.Select select && !select.distinct()
                 ? select.items().stream().filter(implicitColumnNodes::contains).count()
                 : 0;
         return implicitColumnNodes.size() > resultStarCount;
+    }
+
+    public boolean hasImplicitColumns() {
+        return !implicitColumnNodes.isEmpty();
     }
 
     void notePrimaryKey(int tableId) {

@@ -76,7 +76,7 @@ public final class RetiredNames {
         return changed.withRetiredNames(retired);
     }
 
-    /** Stands for the creation of a view, or for the addition or the type of a column. Only {@link #checkDefinedAt} reads it. */
+    /** Stands for the creation of a view, for the addition or the type of a column, or for the loss of any column. Only {@link #checkDefinedAt} reads it. */
     private static Name toDefinitionName(int relationId, int position) {
         return new Name(-relationId, String.valueOf(position));
     }
@@ -97,6 +97,11 @@ public final class RetiredNames {
                             .type()
                             .equals(table.columns().get(position).type())) {
                 names.add(toDefinitionName(table.id(), position));
+            }
+            if (position < earlier.columns().size()
+                    && table.columns().get(position).hidden()
+                    && !earlier.columns().get(position).hidden()) {
+                names.add(toDefinitionName(table.id(), INITIAL_COLUMN_LIST_POSITION));
             }
         }
         return names;
@@ -143,7 +148,7 @@ public final class RetiredNames {
                 if (timestamp < definedTimestamp) {
                     throw new SqlException(
                             SqlState.SNAPSHOT_TOO_OLD,
-                            "cannot resume at timestamp %d without a snapshot: a view or column of the query had another type, or did not exist, until timestamp %d"
+                            "cannot resume at timestamp %d without a snapshot: a view or column of the query was added, dropped or given another type at timestamp %d"
                                     .formatted(timestamp, definedTimestamp));
                 }
             }

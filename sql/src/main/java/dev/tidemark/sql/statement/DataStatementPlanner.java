@@ -125,6 +125,10 @@ final class DataStatementPlanner {
                         Repeatability.breakAllTies(context.getPlanning(), query.relation()), query.outputs());
                 Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
                 boolean dependsOnColumnLists = context.getSchemaTracker().dependsOnColumnLists(subscribe.query());
+                Map<Integer, Set<Integer>> usedColumns = context.getNamedColumns(dependsOnColumnLists);
+                if (context.getSchemaTracker().hasImplicitColumns()) {
+                    usedColumns.values().forEach(positions -> positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION));
+                }
                 yield new Action.Subscribe(
                         plan,
                         context.getCatalog(),
@@ -133,7 +137,7 @@ final class DataStatementPlanner {
                         bindTimestamp(subscribe.asOf(), "AS OF"),
                         bindTimestamp(subscribe.upTo(), "UP TO"),
                         dependsOnColumnLists,
-                        context.getNamedColumns(dependsOnColumnLists));
+                        usedColumns);
             }
         };
     }

@@ -223,7 +223,7 @@ class CatalogChangeTest extends ThreeNodeFixture {
         String range = " AS OF " + earlierTimestamp + " UP TO " + readLatestTimestamp(session);
         assertFails("SUBSCRIBE (" + query + ") WITH (snapshot false)" + range, "72000");
         assertThat(listRows(session, "SUBSCRIBE (" + query + ")" + range)).hasSameSizeAs(listRows(session, query));
-        assertThat(listRows(session, "SUBSCRIBE racks WITH (snapshot false)" + range))
+        assertThat(listRows(session, "SUBSCRIBE (SELECT id, depth FROM racks) WITH (snapshot false)" + range))
                 .isEmpty();
     }
 
@@ -236,6 +236,7 @@ class CatalogChangeTest extends ThreeNodeFixture {
             SELECT id FROM routes WHERE EXISTS (SELECT FROM trucks WHERE dock > 0) | ALTER TABLE trucks ADD dock int | true
             SELECT count(*) FROM (SELECT DISTINCT * FROM routes) r | ALTER TABLE routes ADD x int | true
             SELECT count(*) FILTER (WHERE dock > 0), count(*) FILTER (WHERE lane > 0) FROM routes | ALTER TABLE routes RENAME dock TO x; ALTER TABLE routes RENAME lane TO dock; ALTER TABLE routes RENAME x TO lane | true
+            SELECT DISTINCT * FROM routes | ALTER TABLE routes ADD x int | true
             SELECT count(z) FROM routes z | ALTER TABLE routes ADD z int | true
             SELECT (SELECT id FROM trucks WHERE id = r.id ORDER BY id LIMIT 1) FROM routes r | ALTER TABLE trucks ADD x int | false
             SELECT dock FROM routes | ALTER TABLE routes RENAME dock TO x | false
@@ -281,6 +282,9 @@ class CatalogChangeTest extends ThreeNodeFixture {
             SELECT * FROM lanes | ALTER TABLE lanes RENAME TO old_lanes | CREATE VIEW lanes AS SELECT * FROM old_lanes WHERE id > 1 | false
             SELECT sum(dock) / 2 FROM lanes | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint | false
             SELECT to_hex(-dock) FROM (SELECT * FROM lanes) l | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint | false
+            SELECT * FROM lanes ORDER BY 2 LIMIT 1 | ALTER TABLE lanes ADD x int | ALTER TABLE lanes DROP dock | false
+            SELECT * FROM lanes | SELECT 1 | ALTER TABLE lanes DROP dock, ADD x int | false
+            SELECT id FROM lanes | SELECT 1 | ALTER TABLE lanes DROP dock | true
             SELECT * FROM lanes WHERE id > 0 | SELECT 1 | ALTER TABLE lanes ALTER dock TYPE bigint, ADD x int | true
             SELECT id FROM lanes | ALTER TABLE lanes RENAME dock TO x | ALTER TABLE lanes ADD dock int | true
             SELECT x FROM lanes | ALTER TABLE lanes ADD x int | ALTER TABLE lanes ADD y int | true
