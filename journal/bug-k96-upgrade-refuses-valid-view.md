@@ -13,6 +13,12 @@ To check the list of fixes, each earlier release stored the queries of the SQL t
 
 **Cost.** A fix of the planner must be added to `PlannerFixes`; otherwise an old view keeps the answer of its release.
 
-**Open.** A view that a fix affects is still refused if its names or its context are in doubt, as after an exchange of names, or in a natural join of different types. Its stored plan may be wrong, and its text is ambiguous.
+**Second fix.** Of 700 views of 0.2.0 (35 queries, plain and materialized, under ten sets of renames), 89 were still refused. Release 0.3.0 had added a sort or a tie-breaker to each, so
+no reading gave the stored plan exactly. Before it refuses, the replanner now searches for a reading that equals the stored plan apart from those (`UnorderedPlan`). It accepts that reading
+unless moving one name to another column gives a second such plan.
 
-**Test.** `ViewUpgradeTest.keepsAPlanThatNoFixAffects` and `UpgradedDefinitionsTest`, which has the remainder as an expected failure.
+**Open.** Release 0.2.0 stored no trace of a column that only a view's ORDER BY names. The catalog after an exchange of that column's name equals that of a table that was created with the
+final names, so no upgrade can be right for both: the view is sorted by the column that has the name now, or is refused. A view is also refused if another fix changes its plan while its names or
+its context are in doubt. Keeping the stored plan then would keep a wrong answer.
+
+**Tests.** `UpgradedDefinitionsTest`, and `keepsAPlanThatNoFixAffects` and `addsASortAfterNamesWereExchanged` in `ViewUpgradeTest`, which has the remainder as an expected failure.

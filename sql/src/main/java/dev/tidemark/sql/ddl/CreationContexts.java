@@ -73,6 +73,11 @@ final class CreationContexts {
         variables.addAll(names);
     }
 
+    /** Returns the expressions that determine {@link #listCandidates} for one stored view. */
+    List<Expression> getExpressions() {
+        return expressions;
+    }
+
     /** Returns whether only the time zone is unknown. All zones are tried, whereas another value may be missing from the candidates. */
     boolean isExhaustive() {
         return Set.of(TIME_ZONE).containsAll(variables);

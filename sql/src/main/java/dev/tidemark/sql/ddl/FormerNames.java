@@ -150,6 +150,20 @@ final class FormerNames {
         return proposals;
     }
 
+    /** Returns the variants of {@code proposal} in which one name of the text belongs to another table, or to another column of its table. */
+    Stream<Map<StoredColumn, String>> streamAlternatives(Map<StoredColumn, String> proposal) {
+        List<StoredColumn> owners = List.copyOf(Sets.union(new LinkedHashSet<>(objects), droppedColumns));
+        Map<StoredColumn, String> names = Maps.toMap(owners, object -> proposal.getOrDefault(object, getName(object)));
+        return Maps.filterValues(names, textNames::contains).entrySet().stream()
+                .flatMap(first -> names.entrySet().stream()
+                        .filter(second -> !second.equals(first) && shareNamespace(first.getKey(), second.getKey()))
+                        .map(second -> ImmutableMap.<StoredColumn, String>builder()
+                                .putAll(proposal)
+                                .put(first.getKey(), second.getValue())
+                                .put(second.getKey(), first.getValue())
+                                .buildKeepingLast()));
+    }
+
     /** Returns the extensions of {@code proposal} that define the name which {@code error}, the result of binding under it, misses. */
     List<Map<StoredColumn, String>> listCorrections(Map<StoredColumn, String> proposal, SqlException error) {
         boolean isTable = error.getState() == SqlState.UNDEFINED_TABLE;

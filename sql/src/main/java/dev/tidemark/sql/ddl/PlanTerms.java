@@ -180,8 +180,7 @@ public final class PlanTerms {
     }
 
     /** Extends {@code columns} to {@code width} by results of {@code operation}. */
-    private static List<Object> appendColumns(
-            List<Object> columns, int width, String operation, List<Object> operands) {
+    static List<Object> appendColumns(List<Object> columns, int width, String operation, List<Object> operands) {
         return Relations.concat(
                 columns,
                 IntStream.range(0, width - columns.size())
@@ -212,13 +211,16 @@ public final class PlanTerms {
                             member.getFirst() instanceof Expression.Constant key ? String.valueOf(key.value()) : "")
                     .toList());
         }
-        String operation = switch (expression) {
+        return addTerm(describeOperation(expression), addExpressions(Expressions.getChildren(expression), columns));
+    }
+
+    static String describeOperation(Expression expression) {
+        return switch (expression) {
             case Expression.Constant constant -> "constant " + constant.value();
             case Expression.Call call -> call.function();
             case Expression.Comparison comparison -> comparison.operator().name();
             default -> expression.getClass().getSimpleName();
         };
-        return addTerm(operation, addExpressions(Expressions.getChildren(expression), columns));
     }
 
     private Object addTerm(String operation, List<Object> operands) {
@@ -237,7 +239,7 @@ public final class PlanTerms {
         return term;
     }
 
-    private static Object hashTerm(String operation, List<Object> operands) {
+    static Object hashTerm(String operation, List<Object> operands) {
         return Hashing.farmHashFingerprint64().hashString(operation + operands, StandardCharsets.UTF_8);
     }
 }

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +47,13 @@ final class ViewReplanner {
     private final PlanTerms storedTerms;
     private final List<StoredColumn> storedColumns;
     private final List<Candidate> candidates = new ArrayList<>();
-    private @Nullable List<StatementContext> contexts;
-    private boolean requiresEqualTerms;
+    private final UnorderedPlan storedRows;
+    /** The candidates that compute the rows of the stored plan apart from their order, with their proposals. */
+    private final List<Map.Entry<Map<StoredColumn, String>, Candidate>> reorderedCandidates = new ArrayList<>();
+
+    /** The types of the columns that a reading uses decide which of its expressions need a context. */
+    private final Map<List<Expression>, List<StatementContext>> contextsByExpressions = new HashMap<>();
+
     private @Nullable Binding closestBinding;
 
     /** The result of binding the text under {@code proposal}, with the numbers of its terms and subplans that differ from the stored ones. */
@@ -64,12 +70,14 @@ final class ViewReplanner {
      * A new form of the view, whose storage has the ids below {@code nextId}.
      *
      * @param hasDoubtfulNames whether it assumes a rename that the text does not require, or one that leaves a stored column unread
+     * @param requiresEqualTerms whether its context may be missing from those that were tried
      */
     record Candidate(
             ViewDefinition view,
             int nextId,
             boolean hasCurrentNames,
             boolean hasDoubtfulNames,
+            boolean requiresEqualTerms,
             int differenceCount,
             int subplanDifferenceCount) {
         boolean isExact() {
@@ -84,6 +92,7 @@ final class ViewReplanner {
         this.systemCatalog = systemCatalog;
         query = StatementParser.parseQuery(stored.queryText());
         storedTerms = new PlanTerms(stored);
+        storedRows = new UnorderedPlan(stored.plan());
         storedColumns = storedTerms.listColumns().stream()
                 .filter(column -> stored.dependencyIds().contains(column.tableId()))
                 .toList();
@@ -117,10 +126,58 @@ final class ViewReplanner {
             }
         }
         refineClosestBinding(names);
-        if (candidates.isEmpty() && firstError != null) {
-            throw firstError;
+        if (findClosestCandidate(proposals.isEmpty()) instanceof Candidate closest) {
+            return closest;
         }
-        return selectCandidate(proposals.isEmpty());
+        SqlException refusal = candidates.isEmpty() && firstError != null ? firstError : createAmbiguityError();
+        searchReorderedCandidate(names);
+        if (reorderedCandidates.isEmpty()) {
+            throw refusal;
+        }
+        return selectReorderedCandidate(names);
+    }
+
+    /** Searches breadth first, because a name that has passed to a column of another type yields no binding to refine. */
+    private void searchReorderedCandidate(FormerNames names) {
+        Map<StoredColumn, String> start = closestBinding == null ? Map.of() : closestBinding.proposal();
+        List<Map<StoredColumn, String>> proposals = new ArrayList<>(List.of(start));
+        for (int index = 0; index < proposals.size() && reorderedCandidates.isEmpty(); index++) {
+            tryAddCandidates(names, proposals.get(index), closestBinding);
+            proposals.addAll(names.streamAlternatives(proposals.get(index))
+                    .limit(MAX_PROPOSAL_COUNT - proposals.size())
+                    .toList());
+        }
+    }
+
+    /** The stored plan lacks the keys of a sort, so it confirms a reading only if no name of the text could belong to another column. */
+    private Candidate selectReorderedCandidate(FormerNames names) {
+        Candidate first = reorderedCandidates.getFirst().getValue();
+        List<Map<StoredColumn, String>> alternatives = names.streamAlternatives(
+                        reorderedCandidates.getFirst().getKey())
+                .limit(MAX_PROPOSAL_COUNT)
+                .toList();
+        if (alternatives.size() == MAX_PROPOSAL_COUNT) {
+            throw createAmbiguityError();
+        }
+        alternatives.forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
+        PlanTerms terms = new PlanTerms(first.view());
+        if (reorderedCandidates.stream()
+                .anyMatch(other -> terms.countSubplanDifferences(
+                                new PlanTerms(other.getValue().view()))
+                        > 0)) {
+            throw createAmbiguityError();
+        }
+        return first;
+    }
+
+    private void tryAddCandidates(
+            FormerNames names, Map<StoredColumn, String> proposal, @Nullable Binding bindingToImprove) {
+        try {
+            addCandidates(names, proposal, true, bindingToImprove);
+        } catch (SqlException e) {
+            // The text requires the name that this proposal removes.
+            e.throwIfAbort();
+        }
     }
 
     /** A difference that a further rename reduces is no result of a fix. Such a rename is doubtful, so it counts only if no difference remains. */
@@ -132,24 +189,19 @@ final class ViewReplanner {
             refined = closest;
             for (Map<StoredColumn, String> refinement :
                     names.listRefinements(closest.proposal(), closest.terms(), storedTerms)) {
-                try {
-                    addCandidates(names, refinement, true, closest);
-                } catch (SqlException e) {
-                    // The text requires the name that this refinement removes.
-                    e.throwIfAbort();
-                }
+                tryAddCandidates(names, refinement, closest);
             }
         }
     }
 
     /** A plan with other terms is the result of a fix, unless its names are in doubt, or another reading comes as close or was not tried. */
-    private Candidate selectCandidate(boolean triedAllProposals) {
+    private @Nullable Candidate findClosestCandidate(boolean triedAllProposals) {
         candidates.sort(Comparator.comparingInt(Candidate::differenceCount)
                 .thenComparing(candidate -> !candidate.isExact())
                 .thenComparing(candidate -> !candidate.hasCurrentNames())
                 .thenComparingInt(Candidate::subplanDifferenceCount));
         if (candidates.isEmpty()) {
-            throw createAmbiguityError();
+            return null;
         }
         Candidate best = candidates.getFirst();
         if (best.isExact()) {
@@ -157,14 +209,17 @@ final class ViewReplanner {
         }
         if (candidates.stream().skip(1).anyMatch(other -> isRival(other, best))
                 || best.hasDoubtfulNames()
-                || (requiresEqualTerms && best.differenceCount() > 0)
+                || (best.requiresEqualTerms() && best.differenceCount() > 0)
                 || !(triedAllProposals || best.hasCurrentNames())) {
-            throw createAmbiguityError();
+            return null;
         }
         return best;
     }
 
-    private static boolean isRival(Candidate other, Candidate best) {
+    private boolean isRival(Candidate other, Candidate best) {
+        if (!best.hasCurrentNames() && !hasStoredTypes(best) && hasStoredTypes(other)) {
+            return true;
+        }
         if (other.hasCurrentNames() != best.hasCurrentNames()) {
             return other.hasCurrentNames()
                     ? best.differenceCount() > 0
@@ -178,6 +233,10 @@ final class ViewReplanner {
         return otherTerms.countDifferences(bestTerms) > 0
                 || (other.subplanDifferenceCount() == best.subplanDifferenceCount()
                         && otherTerms.countSubplanDifferences(bestTerms) > 0);
+    }
+
+    private boolean hasStoredTypes(Candidate candidate) {
+        return candidate.view().plan().types().equals(stored.plan().types());
     }
 
     private static SqlException createAmbiguityError() {
@@ -208,12 +267,10 @@ final class ViewReplanner {
                         node -> Plans.listOwnExpressions(node).stream().anyMatch(ViewReplanner::readsTime))) {
             bound = bound.withStorage(deferTimeLiterals(bound.plan()), null);
         }
-        if (contexts == null) {
-            CreationContexts inference = new CreationContexts(stored, bound.plan());
-            contexts = inference.listCandidates();
-            requiresEqualTerms = !inference.isExhaustive();
-        }
-        for (StatementContext creation : contexts) {
+        CreationContexts inference = new CreationContexts(stored, bound.plan());
+        boolean requiresEqualTerms = !inference.isExhaustive();
+        for (StatementContext creation :
+                contextsByExpressions.computeIfAbsent(inference.getExpressions(), _ -> inference.listCandidates())) {
             AtomicInteger nextId = new AtomicInteger(catalog.nextId());
             ViewDefinition view = bound.withStorage(StoredLiterals.resolveLiterals(bound.plan(), creation), null);
             if (view.materialized()) {
@@ -228,14 +285,22 @@ final class ViewReplanner {
             if (binding.isCloserThan(closestBinding)) {
                 closestBinding = binding;
             }
-            if (binding.isCloserThan(bindingToImprove) && hasStoredColumns(view, terms) && hasStoredReferences(view)) {
-                candidates.add(new Candidate(
+            if (hasStoredColumns(view, terms) && hasStoredReferences(view)) {
+                Candidate candidate = new Candidate(
                         view,
                         nextId.get(),
                         hasCurrentNames,
                         isDoubtful || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
+                        requiresEqualTerms,
                         binding.differenceCount(),
-                        binding.subplanDifferenceCount()));
+                        binding.subplanDifferenceCount());
+                if (binding.isCloserThan(bindingToImprove)) {
+                    candidates.add(candidate);
+                }
+                // A sort key could hold a time or a setting that the stored plan does not show.
+                if (!requiresEqualTerms && new UnorderedPlan(view.plan()).refinesOrderOf(storedRows)) {
+                    reorderedCandidates.add(Map.entry(proposal, candidate));
+                }
             }
         }
     }

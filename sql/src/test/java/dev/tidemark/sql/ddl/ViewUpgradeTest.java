@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -32,6 +33,9 @@ class ViewUpgradeTest {
             CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int, sold_at timestamptz);
             CREATE TABLE owners (id int PRIMARY KEY, region int, rank int);
             """;
+
+    private static final String EXCHANGE_OF_NAMES =
+            "ALTER TABLE items RENAME price TO x; ALTER TABLE items RENAME cost TO price; ALTER TABLE items RENAME x TO cost";
 
     private static final StatementContext CREATION = new StatementContext(
             Row.EMPTY,
@@ -112,6 +116,43 @@ class ViewUpgradeTest {
         Stream.of(renames.split(", ")).forEach(rename -> fixture.applyDdl("ALTER TABLE " + rename));
 
         assertUpgradeKeepsPlans(fixture, renames);
+    }
+
+    /** The first names that bind make the cast read a date, which needs no time zone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"due TO due_on, scanned TO scanned_at", "due TO due_on, scanned TO due"})
+    void keepsTheTimeZoneWhateverNamesAreTriedFirst(String renames) {
+        PlannerFixture fixture = createViews(
+                "CREATE TABLE scans (id int PRIMARY KEY, due date, scanned timestamptz);",
+                "SELECT scanned::date AS scan_day, count(due) FROM scans GROUP BY 1");
+        Stream.of(renames.split(", ")).forEach(rename -> fixture.applyDdl("ALTER TABLE scans RENAME " + rename));
+
+        assertUpgradeKeepsPlans(fixture, renames);
+    }
+
+    /** Release 0.2.0 stored the plan of such a text without its ORDER BY. */
+    @Test
+    void addsASortAfterNamesWereExchanged() {
+        String definition = "SELECT price - cost AS margin FROM items";
+        PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
+
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY price"));
+
+        PlannerFixture expected = createViews(definition + " ORDER BY price").applyDdl(EXCHANGE_OF_NAMES);
+        assertThat(fixture.explainStatement("TABLE plain")).isEqualTo(expected.explainStatement("TABLE plain"));
+    }
+
+    /** Expected to fail (K96): nothing stored tells which column had the name {@code cost}. The outer assertion requires a refusal. */
+    @Test
+    void addsASortByARenamedColumnThatThePlanLacksIsExpectedToFail() {
+        String definition = "SELECT price FROM items";
+        PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
+
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY cost"));
+
+        assertThatThrownBy(() ->
+                        assertThat(findView(fixture, "plain").planningError()).isNull())
+                .hasMessageContaining("cannot be inferred");
     }
 
     /** A plan of 0.2.0 can read columns that its text does not name. Taking one of them for {@code id} would explain that. */
@@ -295,9 +336,13 @@ class ViewUpgradeTest {
     }
 
     private static PlannerFixture createViews(String definition) {
+        return createViews(TABLES, definition);
+    }
+
+    private static PlannerFixture createViews(String tables, String definition) {
         PlannerFixture fixture = new PlannerFixture();
         fixture.setContext(CREATION);
-        return fixture.applyDdl(TABLES + """
+        return fixture.applyDdl(tables + """
                 CREATE VIEW plain AS %1$s;
                 CREATE MATERIALIZED VIEW stored AS %1$s;
                 CREATE VIEW dependent AS SELECT * FROM stored""".formatted(definition));

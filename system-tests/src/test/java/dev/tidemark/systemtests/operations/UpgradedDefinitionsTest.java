@@ -3,7 +3,6 @@ package dev.tidemark.systemtests.operations;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
@@ -58,11 +57,13 @@ class UpgradedDefinitionsTest {
     }
 
     @Test
-    void viewThatAFixAffectsIsReadableAfterItsNamesWereRotated() throws Exception {
-        expectFailure(
-                "K96",
-                () -> assertThatCode(() -> queryText(connection, "TABLE rack_ranks"))
-                        .doesNotThrowAnyException());
+    void viewThatAFixAffectsIsReadableAfterItsNamesWereRotated() throws SQLException {
+        // The view's "width" and "depth" are now "height" and "width".
+        queryText(connection, "INSERT INTO racks (id, height, width, depth) VALUES (2, 3, 0, 9) RETURNING id");
+        String ranks = queryText(connection, "TABLE rack_ranks ORDER BY id");
+        queryText(connection, "DELETE FROM racks WHERE id = 2 RETURNING id");
+
+        assertThat(ranks).isEqualTo("1 2, 2 1");
     }
 
     /** Release 0.2.0 stored only the rounded value. */
