@@ -265,6 +265,14 @@ final class FormerNames {
         return proposal.keySet().stream().anyMatch(this::isInText);
     }
 
+    /** Returns 0 if {@code proposal} renames only tables, 1 if it renames only what the stored plan reads or was dropped, and otherwise 2. */
+    int getSearchRank(Map<StoredColumn, String> proposal) {
+        if (proposal.keySet().stream().allMatch(object -> object.position() == TABLE)) {
+            return 0;
+        }
+        return proposal.keySet().stream().allMatch(object -> isRead(object) || droppedColumns.contains(object)) ? 1 : 2;
+    }
+
     private static boolean shareNamespace(StoredColumn first, StoredColumn second) {
         return first.position() == TABLE
                 ? second.position() == TABLE

@@ -20,10 +20,8 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.view.MaterializedViews;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,7 +99,7 @@ final class ViewReplanner {
     /** Throws {@link SqlException} if the text is no longer valid, or if its meaning is in doubt. */
     Candidate replanView() {
         FormerNames names = new FormerNames(stored, storedColumns, catalog);
-        Deque<Map<StoredColumn, String>> proposals = new ArrayDeque<>(names.listExchanges(Map.of()));
+        List<Map<StoredColumn, String>> proposals = new ArrayList<>(names.listExchanges(Map.of()));
         names.listDrops().reversed().forEach(proposals::addFirst);
         proposals.addFirst(Map.of());
         Set<Map<StoredColumn, String>> triedProposals = new HashSet<>();
@@ -122,7 +120,7 @@ final class ViewReplanner {
             } catch (SqlException e) {
                 e.throwIfAbort();
                 firstError = proposal.isEmpty() ? e : firstError;
-                names.listCorrections(proposal, e).reversed().forEach(proposals::addFirst);
+                addCorrections(proposals, names.listCorrections(proposal, e), names);
             }
         }
         refineClosestBinding(names);
@@ -135,6 +133,18 @@ final class ViewReplanner {
             throw refusal;
         }
         return selectReorderedCandidate(names);
+    }
+
+    /** The search is depth first among equally likely proposals. Otherwise the columns below one wrong name of a table could exhaust it. */
+    private static void addCorrections(
+            List<Map<StoredColumn, String>> proposals, List<Map<StoredColumn, String>> corrections, FormerNames names) {
+        for (Map<StoredColumn, String> correction : corrections.reversed()) {
+            int rank = names.getSearchRank(correction);
+            long earlierCount = proposals.stream()
+                    .takeWhile(other -> names.getSearchRank(other) < rank)
+                    .count();
+            proposals.add((int) earlierCount, correction);
+        }
     }
 
     /** Searches breadth first, because a name that has passed to a column of another type yields no binding to refine. */

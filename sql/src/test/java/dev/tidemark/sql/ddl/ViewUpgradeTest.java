@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,21 @@ class ViewUpgradeTest {
         Stream.of(renames.split(", ")).forEach(rename -> fixture.applyDdl("ALTER TABLE " + rename));
 
         assertUpgradeKeepsPlans(fixture, renames);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.origin, b.target", "a.*, b.target, a.origin AS copy"})
+    void tellsTwoRenamedTablesWithManyColumnsApart(String outputs) {
+        String columns = IntStream.range(0, 50)
+                .mapToObj(index -> ", unused" + index + " int")
+                .collect(Collectors.joining());
+        PlannerFixture fixture = createViews(
+                "CREATE TABLE stops (id int PRIMARY KEY, target int%1$s); CREATE TABLE trips (id int PRIMARY KEY, origin int%1$s);"
+                        .formatted(columns),
+                "SELECT " + outputs + " FROM trips a JOIN stops b ON a.id = b.id");
+        fixture.applyDdl("ALTER TABLE trips RENAME TO old_trips; ALTER TABLE stops RENAME TO old_stops");
+
+        assertUpgradeKeepsPlans(fixture, outputs);
     }
 
     /** The first names that bind make the cast read a date, which needs no time zone. */
