@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewReplanner {
     static final int MAX_PROPOSAL_COUNT = 2_000;
 
+    /** Every refused view tries this many, while logins wait for the upgrade. */
+    private static final int MAX_FALLBACK_PROPOSAL_COUNT = 100;
+
     private final ViewDefinition stored;
     private final Catalog catalog;
     private final SystemCatalog systemCatalog;
@@ -154,7 +157,7 @@ final class ViewReplanner {
         for (int index = 0; index < proposals.size() && reorderedCandidates.isEmpty(); index++) {
             tryAddCandidates(names, proposals.get(index), closestBinding);
             proposals.addAll(names.streamAlternatives(proposals.get(index))
-                    .limit(MAX_PROPOSAL_COUNT - proposals.size())
+                    .limit(MAX_FALLBACK_PROPOSAL_COUNT - proposals.size())
                     .toList());
         }
     }
