@@ -141,6 +141,9 @@ public final class LiveTransaction implements AutoCloseable {
      */
     public void evaluateStatements() {
         evaluateUpTo(statements.size());
+        if (error == null) {
+            source.finishReevaluation();
+        }
         if (!streamedQueries.isCatchingUp()) {
             return;
         }
@@ -286,7 +289,7 @@ public final class LiveTransaction implements AutoCloseable {
                     partial == null ? this::advanceDataflows : () -> advancePartially(partial, previousTimestamp);
             source.runWithChanges(statements, previousTimestamp, pass);
         } else if (updateCount > 0) {
-            workingSet.removeHints();
+            source.startReevaluation();
             resetReaders();
         }
         return updateCount;

@@ -49,6 +49,7 @@ final class RecordingSource implements DataSource {
     private long currentTimestamp;
 
     private boolean inQuery;
+    private boolean isReevaluating;
     /** The updates of some reads in the catch-up that is running, by key. */
     private final WorkingSet prefetchedChanges = new WorkingSet();
 
@@ -91,6 +92,23 @@ final class RecordingSource implements DataSource {
     /** Stops carrying the reads of more than {@code maxKeyCount} keys, which every catch-up would send to the workers. */
     void stopCarryingLargeReads(int maxKeyCount) {
         workingSet.removeLargeReads(maxKeyCount, this::recordUncarried);
+    }
+
+    /** Call it before all statements that read tables are evaluated again. */
+    void startReevaluation() {
+        workingSet.startReevaluation(budget);
+        isReevaluating = true;
+    }
+
+    /**
+     * Call it when all statements have succeeded. It removes the reads that only earlier evaluations made, such as the range from a
+     * former maximum, which would otherwise make every attempt more expensive than the previous one.
+     */
+    void finishReevaluation() {
+        if (isReevaluating) {
+            isReevaluating = false;
+            workingSet.removeUnusedReads(budget);
+        }
     }
 
     boolean hasRoomForQuery() {

@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class WorkingSet {
         if (group == null) {
             return spec;
         }
+        group.isUsed = true;
         Set<Bytes> missingKeys = null;
         for (Bytes key : getKeys(spec)) {
             List<Update> known = group.rowsByKey.get(key);
@@ -173,9 +176,30 @@ public final class WorkingSet {
                 : new CarriedRead(found.shape, found.rowsByKey.getOrDefault(Bytes.EMPTY, List.of()));
     }
 
-    /** Forgets the hints, so that the next evaluation reads current ones. */
-    void removeHints() {
-        groups.keySet().removeIf(WorkingSet::isHint);
+    /** Marks every read as unused until its next look-up. Removes the hints, also from {@code budget}, so that current ones are read. */
+    void startReevaluation(SizeBudget budget) {
+        removeGroups(group -> isHint(group.shape), budget);
+        groups.values().forEach(group -> group.isUsed = false);
+    }
+
+    /**
+     * Removes the reads without a look-up since {@link #startReevaluation}, also from {@code budget}. Equality reads without a filter
+     * stay, because they include the key probes, which an evaluation may defer.
+     */
+    void removeUnusedReads(SizeBudget budget) {
+        removeGroups(
+                group -> !group.isUsed && (group.shape.filter() != null || findPlainEquality(group.shape) == null),
+                budget);
+    }
+
+    private void removeGroups(Predicate<Group> isRemoved, SizeBudget budget) {
+        for (Iterator<Group> iterator = groups.values().iterator(); iterator.hasNext(); ) {
+            Group group = iterator.next();
+            if (isRemoved.test(group)) {
+                group.countRows(budget, -1);
+                iterator.remove();
+            }
+        }
     }
 
     /** Removes the reads of more than {@code maxKeyCount} keys, and passes them to {@code removedReads}. */
@@ -231,6 +255,7 @@ public final class WorkingSet {
     private static final class Group {
         private final ReadSpec shape;
         private final Map<Bytes, List<Update>> rowsByKey = new HashMap<>(4);
+        private boolean isUsed = true;
 
         Group(ReadSpec shape) {
             this.shape = shape;

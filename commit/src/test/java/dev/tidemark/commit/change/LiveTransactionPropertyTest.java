@@ -5,6 +5,7 @@ import static dev.tidemark.dataflow.TestPlans.INDEXED;
 import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
 import static dev.tidemark.dataflow.TestPlans.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -17,6 +18,7 @@ import dev.tidemark.dataflow.PlanGenerator;
 import dev.tidemark.dataflow.TestPlans;
 import dev.tidemark.dataflow.ViewFixture;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -64,8 +66,17 @@ class LiveTransactionPropertyTest {
         checkSeeds(Scenario::checkFold);
     }
 
+    @Test
+    void smallTransactionCarriesNoRangeOfAnEarlierEvaluation() {
+        checkSeeds(SEED_COUNT / 10, Scenario::checkCarriedRanges);
+    }
+
     private static void checkSeeds(Consumer<Scenario> check) {
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        checkSeeds(SEED_COUNT, check);
+    }
+
+    private static void checkSeeds(int seedCount, Consumer<Scenario> check) {
+        for (long seed = 0; seed < seedCount; seed++) {
             Scenario scenario = new Scenario(seed);
             try (LiveTransaction live = scenario.live) {
                 for (int step = 0; step < STEP_COUNT; step++) {
@@ -159,6 +170,24 @@ class LiveTransactionPropertyTest {
                 assertThat(getResult(folded)).isEqualTo(evaluateFromScratch());
             } catch (TooLargeException _) {
                 // The sequencer answers with a mismatch, and the gateway catches up.
+            }
+        }
+
+        /** An evaluation from the carried reads must need each range among them. A view also records reads that it may not need. */
+        void checkCarriedRanges() {
+            List<CarriedRead> reads = plan.equals(referencePlan) && live.isSmall() && live.getError() == null
+                    ? live.getCarriedReads()
+                    : List.of();
+            Host sequencer = new Host(database, RequestLimits.DEFAULT, true);
+            for (CarriedRead read : reads) {
+                if (!(read.spec().condition() instanceof KeyCondition.Equal)) {
+                    WorkingSet otherReads = WorkingSet.of(
+                            reads.stream().filter(other -> !other.equals(read)).toList());
+                    try (LiveTransaction folded = startTransaction(plan, sequencer, otherReads)) {
+                        assertThatThrownBy(folded::evaluateStatements, "without %s", read.spec())
+                                .isInstanceOf(TooLargeException.class);
+                    }
+                }
             }
         }
 

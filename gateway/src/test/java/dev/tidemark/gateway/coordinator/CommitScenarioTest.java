@@ -410,15 +410,16 @@ class CommitScenarioTest {
         });
     }
 
-    @Test
-    void slowWritesThatReadTheNewestRowLeaveMostTimeToInserts() {
-        checkReservationsOfTheNewestRow(30);
+    @ParameterizedTest
+    @ValueSource(longs = {3, 30})
+    void slowWritesThatReadTheNewestRowLeaveMostTimeToInserts(long workerDelayMillis) {
+        checkReservationsOfTheNewestRow(workerDelayMillis);
     }
 
     /** The known issue K111. */
     @Test
     void fastWritesThatReadTheNewestRowAreExpectedToExceedTheLimit() {
-        assertThatThrownBy(() -> checkReservationsOfTheNewestRow(3))
+        assertThatThrownBy(() -> checkReservationsOfTheNewestRow(1))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("to be between");
     }
