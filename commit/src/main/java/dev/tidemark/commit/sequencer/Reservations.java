@@ -51,7 +51,13 @@ final class Reservations {
     /** A bucket can stay empty for 10 s, and an attempt without a reservation often succeeds long before that. */
     private static final long MAX_RETRY_DELAY_MICROS = 100_000;
 
+    /** The first waiter keeps its position for its retry delay, this long, and the timeout that it asks for, which covers its catch-up. */
     private static final long WAITER_GRACE_MICROS = 100_000;
+
+    /** Bounds that timeout, and so the time for which a cancelled waiter blocks the others. */
+    private static final long MAX_WAITER_CATCH_UP_MICROS = 3_000_000;
+
+    private static final int MAX_TIMED_OUT_OWNER_COUNT = 256;
 
     /** Up to this duration, the reservation of a queue head is as unlimited as one of keys. */
     private static final long MAX_UNLIMITED_HEAD_MICROS = 50_000;
@@ -63,6 +69,9 @@ final class Reservations {
     private final Map<Integer, WideReservationLimiter> wideLimiters = new HashMap<>();
     private final Multiset<Integer> reservedTableIds = HashMultiset.create();
     private final Queue<PendingCommit> resumable = new PriorityQueue<>(PendingCommit.RESUME_ORDER);
+
+    /** By owner id, the read timestamp of its last reservation that timed out. It queues from then on, so it cannot take them all. */
+    private final LinkedHashMap<Long, Long> timedOutReadTimestamps = new LinkedHashMap<>();
 
     boolean isEmpty() {
         return active.isEmpty();
@@ -133,7 +142,7 @@ final class Reservations {
         if (active.size() >= MAX_ACTIVE_COUNT) {
             return RETRY_DELAY_MICROS;
         }
-        Reservation reservation = new Reservation(commit, nowMicros);
+        Reservation reservation = new Reservation(commit, nowMicros, timedOutReadTimestamps);
         List<WideReservationLimiter> limiters = new ArrayList<>();
         reservation.wideTableIds.forEach(tableId -> limiters.add(getWideLimiter(tableId)));
         headLimiters.values().removeIf(limiter -> limiter.isIdle(nowMicros));
@@ -144,7 +153,11 @@ final class Reservations {
         for (WideReservationLimiter limiter : limiters) {
             delayMicros = Math.max(delayMicros, limiter.getDelayMicros(reservation, nowMicros));
         }
-        if (delayMicros == 0) {
+        if (delayMicros > 0) {
+            for (WideReservationLimiter limiter : limiters) {
+                limiter.addWaiter(reservation, nowMicros, delayMicros);
+            }
+        } else {
             active.put(reservation.ownerId, reservation);
             reservedTableIds.addAll(reservation.selectorsByTable.keySet());
             limiters.forEach(WideReservationLimiter::start);
@@ -192,6 +205,12 @@ final class Reservations {
         return reservation != null;
     }
 
+    /** Stops keeping a reservation for {@code ownerId}, which no longer waits for one. */
+    void removeWaiter(long ownerId) {
+        wideLimiters.values().forEach(limiter -> limiter.removeWaiter(ownerId));
+        headLimiters.values().forEach(limiter -> limiter.removeWaiter(ownerId));
+    }
+
     /** Ends the reservations that have timed out. */
     void expireReservations(long nowMicros) {
         List<Reservation> expired = active.values().stream()
@@ -200,6 +219,10 @@ final class Reservations {
         for (Reservation reservation : expired) {
             active.remove(reservation.ownerId);
             finish(reservation, nowMicros);
+            timedOutReadTimestamps.putLast(reservation.ownerId, reservation.readTimestamp);
+            if (timedOutReadTimestamps.size() > MAX_TIMED_OUT_OWNER_COUNT) {
+                timedOutReadTimestamps.pollFirstEntry();
+            }
         }
     }
 
@@ -235,20 +258,38 @@ final class Reservations {
         private long waiterExpiryMicros;
 
         long getDelayMicros(Reservation candidate, long nowMicros) {
-            boolean isFirst = oldestWaiter == null
-                    || waiterExpiryMicros <= nowMicros
-                    || Reservation.AGE_ORDER.compare(candidate, oldestWaiter) <= 0;
-            boolean isPaused = nowMicros < availableMicros;
-            if (isFirst && !inUse && !isPaused) {
-                return 0;
+            if (nowMicros < availableMicros) {
+                return Math.min(availableMicros - nowMicros, MAX_RETRY_DELAY_MICROS);
             }
-            long delayMicros =
-                    isPaused ? Math.min(availableMicros - nowMicros, MAX_RETRY_DELAY_MICROS) : RETRY_DELAY_MICROS;
-            if (isFirst) {
+            if (findOlderWaiter(candidate, nowMicros) instanceof Reservation older) {
+                return older.catchUpMicros > MAX_RETRY_DELAY_MICROS ? MAX_RETRY_DELAY_MICROS : RETRY_DELAY_MICROS;
+            }
+            return inUse ? RETRY_DELAY_MICROS : 0;
+        }
+
+        /** Notes that {@code candidate} waits for {@code delayMicros}. It keeps its position here while it waits for another table. */
+        void addWaiter(Reservation candidate, long nowMicros, long delayMicros) {
+            if (findOlderWaiter(candidate, nowMicros) == null
+                    && (isOldestWaiter(candidate.ownerId) || getDelayMicros(candidate, nowMicros) > 0)) {
                 oldestWaiter = candidate;
-                waiterExpiryMicros = nowMicros + delayMicros + WAITER_GRACE_MICROS;
+                waiterExpiryMicros = nowMicros + delayMicros + WAITER_GRACE_MICROS + candidate.catchUpMicros;
             }
-            return delayMicros;
+        }
+
+        void removeWaiter(long ownerId) {
+            oldestWaiter = isOldestWaiter(ownerId) ? null : oldestWaiter;
+        }
+
+        private boolean isOldestWaiter(long ownerId) {
+            return oldestWaiter != null && oldestWaiter.ownerId == ownerId;
+        }
+
+        private @Nullable Reservation findOlderWaiter(Reservation candidate, long nowMicros) {
+            return oldestWaiter != null
+                            && nowMicros < waiterExpiryMicros
+                            && Reservation.QUEUE_ORDER.compare(oldestWaiter, candidate) < 0
+                    ? oldestWaiter
+                    : null;
         }
 
         /** Returns whether it is unused and its bucket is full, as in a new one. */
@@ -273,8 +314,15 @@ final class Reservations {
                         reservation -> reservation.arrivalTimestamp)
                 .thenComparingLong(reservation -> reservation.ownerId);
 
+        private static final Comparator<Reservation> QUEUE_ORDER = Comparator.<Reservation>comparingLong(
+                        reservation -> reservation.queueTimestamp)
+                .thenComparing(AGE_ORDER);
+
         private final long ownerId;
         private final long arrivalTimestamp;
+        private final long queueTimestamp;
+        private final long readTimestamp;
+        private final long catchUpMicros;
         private final long grantMicros;
         private final long expiryMicros;
         private final int handOverCount;
@@ -286,12 +334,15 @@ final class Reservations {
         /** Present if the only range that it covers in a table is a queue head. */
         private @Nullable HeadOrder headOrder;
 
-        Reservation(PendingCommit commit, long nowMicros) {
+        Reservation(PendingCommit commit, long nowMicros, Map<Long, Long> timedOutReadTimestamps) {
             CommitRequest request = commit.request();
             CommitRequest.ReservationRequest terms = Objects.requireNonNull(request.reservation());
             handOverCount = commit.handOverCount();
             ownerId = terms.ownerId();
             arrivalTimestamp = request.arrivalTimestamp();
+            queueTimestamp = timedOutReadTimestamps.getOrDefault(ownerId, arrivalTimestamp);
+            readTimestamp = request.readTimestamp();
+            catchUpMicros = Math.min(terms.timeoutMicros(), MAX_WAITER_CATCH_UP_MICROS);
             grantMicros = nowMicros;
             headHint = request.reads().head() == null
                     ? null

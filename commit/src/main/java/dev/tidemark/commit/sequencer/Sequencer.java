@@ -252,6 +252,9 @@ public final class Sequencer {
         }
         if (request.reservation() != null) {
             catalogReservation.recordResponse(request, response, clock.getMonotonicMicros());
+            if (!(response instanceof Mismatch || response instanceof SequencerResponse.CatalogMismatch)) {
+                reservations.removeWaiter(request.reservation().ownerId());
+            }
         }
         stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);

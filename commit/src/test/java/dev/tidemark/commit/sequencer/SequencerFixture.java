@@ -151,6 +151,7 @@ final class SequencerFixture implements SequencerClock {
     /** A request whose conflicts cannot be folded. */
     final class RequestDraft {
         private long readTimestamp = getTimestamp();
+        private Long arrivalTimestamp;
         private final long rowId;
         private List<ReadSpec> reads = List.of();
         private TransactionId id = new TransactionId.Session("session", ++transactionCount);
@@ -216,7 +217,17 @@ final class SequencerFixture implements SequencerClock {
         }
 
         RequestDraft withReservation(long ownerId) {
-            reservation = new CommitRequest.ReservationRequest(ownerId, 10_000, false, 0);
+            return withReservation(ownerId, 10_000);
+        }
+
+        RequestDraft withReservation(long ownerId, long timeoutMicros) {
+            reservation = new CommitRequest.ReservationRequest(ownerId, timeoutMicros, false, 0);
+            return this;
+        }
+
+        /** The default is the read timestamp. */
+        RequestDraft withArrivalTimestamp(long timestamp) {
+            arrivalTimestamp = timestamp;
             return this;
         }
 
@@ -244,7 +255,7 @@ final class SequencerFixture implements SequencerClock {
             return new CommitRequest(
                     readTimestamp,
                     catalogVersion,
-                    readTimestamp,
+                    arrivalTimestamp == null ? readTimestamp : arrivalTimestamp,
                     new CommitRequest.Reads(CommitRequest.Folding.NONE, CarriedReads.EMPTY, reads, List.of()),
                     List.of(new CommitRequest.StatementRequest(
                             null,
