@@ -1,4 +1,4 @@
-# K112: writes that read many changing maxima collapse (open)
+# K112: writes that read many changing maxima collapse (partly open)
 
 **Found by** the independent tester of the fixes, a model. 0.3.0 has it too.
 
@@ -10,9 +10,31 @@ if the writers have lowered all three, for any of the 12 or 21 maxima. `ReducedR
 the cost of a fold grows with its wait, as in [K59](bug-k59-write-reads-max-view.md). With two and four columns, every failed fold ended with
 `TooLargeException`, and none with an exhausted budget.
 
-**Failed attempt.** Two variants kept up to four times the rows of a hint in the cache, also after retractions. With four columns and 30 s, they gave
-6,722 commits without a timeout and 955 with 142, against 918 with 280 before. The first did not help with seven columns. Neither was kept.
+During a collapse, 213 of 220 statements were waiting for the sequencer. Each failed fold made the requests behind it older, so they failed too,
+and each retry carried more reads than the last ([K340](bug-k340-retries-keep-obsolete-reads.md)).
 
-**Open.** Removing the unselected maxima from the plan was not attempted.
+**Fix.** A retry sends a longer prefix for each maximum. `QueueHeadCache` keeps those current, as for a queue, and requests with a conflict are folded from them
+at any age. With three nodes on four busy cores, 200 sessions and a timeout of 30 s, one run each:
 
-**Test.** `ContendedWriteProgressTest.writesThatReadViewWithManyMaximaCommitBesideWriters`, expected to fail.
+| | Commits | Errors | Mismatches | Longest |
+|---|---|---|---|---|
+| Before | 293 | 179 | 1,061 | Timeout |
+| After | 935 | 0 | 11 | 6.1 s |
+
+**Cost.** Two reads per maximum on the 1st, 2nd, 4th, 8th and so on retry, also for a statement that can never be folded.
+
+**Failed attempts.**
+
+- Two variants kept up to four times the rows of a hint in `ReducedReadCache`, also after retractions. With four columns and 30 s, they gave
+  6,722 commits without a timeout and 955 with 142, against 918 with 280 before. The first did not help with seven columns.
+- The refills alone were first rejected, because the system test still failed. It starts 200 statements of 42 reads each on a cold JVM. A copy of that load took
+  15 s there with only 90 mismatches, and 2.6 s in the next run. That version also let an old refill replace a current one.
+- K340's fix alone left 94 and 178 errors in two runs.
+- A limit on each gateway's concurrent retries, with and without a mismatch for old requests in the fold queue, left waits of 18 to 30 s. A likely reason is that first attempts
+  from other gateways kept the cores and the fold queue busy.
+
+**Open.** Writes that cannot be folded still queue for the 5% of the time that reservations of ranges get. With 56 maxima, or with `format`, 100 sessions
+waited for about 30 s. The former probably exceed the budget for evaluation, and timed out more often than before (60 against 39, one run).
+Removing the unselected maxima from the plan was not attempted.
+
+**Test.** `SeveralMaximaFoldTest`. `ContendedWriteProgressTest.writesThatReadViewWithManyMaximaCommitBesideWriters` may still fail.

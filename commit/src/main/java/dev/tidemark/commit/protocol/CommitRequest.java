@@ -49,15 +49,17 @@ public record CommitRequest(
      * @param live reads of dataflows that are still running on the gateway
      * @param validated reads of queries that only the gateway can evaluate again, so that a change to them is a mismatch
      * @param head present if a carried read is of the first rows of a selection
+     * @param refills by hint, the longer prefixes of a transaction that has read the first rows of several selections
      */
     public record Reads(
             Folding folding,
             CarriedReads carried,
             List<ReadSpec> live,
             List<ReadSpec> validated,
-            @Nullable QueueHead head) {
+            @Nullable QueueHead head,
+            Map<ReadSpec, QueueHead.Refill> refills) {
         public Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
-            this(folding, carried, live, validated, null);
+            this(folding, carried, live, validated, null, Map.of());
         }
 
         /** Returns the specs of all reads that the statements depend on. */

@@ -261,15 +261,24 @@ final class FoldEvaluator {
             }
             TableDefinition table = catalog.getTable(spec.tableId());
             ReadSpec key = cacheKeys.isEmpty() ? null : cacheKeys.get(spec);
-            List<CarriedRead> current =
-                    key == null ? null : advanceCachedRead(key, request, catalog, timestamp, budgets);
+            boolean hasConflict = updateCount > 0 || !currentReads.isEmpty();
+            List<CarriedRead> current = key == null || !hasConflict
+                    ? null
+                    : heads.findRecentReads(key, request.readTimestamp(), catalog, timestamp - 1, budgets.scan());
+            if (key != null && current == null) {
+                current = advanceCachedRead(key, request, catalog, timestamp, budgets);
+            }
             if (current == null) {
                 List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
                 if (updateCount == 0 && !updates.isEmpty()) {
                     recordConflict(table, updates);
                 }
                 updateCount += updates.size();
-                if (key != null && updates.size() >= ReducedReadCache.MIN_UPDATE_COUNT) {
+                if (key != null && !updates.isEmpty()) {
+                    current =
+                            heads.findRecentReads(key, request.readTimestamp(), catalog, timestamp - 1, budgets.scan());
+                }
+                if (key != null && current == null && updates.size() >= ReducedReadCache.MIN_UPDATE_COUNT) {
                     current = reducedReads.advanceRead(
                             key, read, request.readTimestamp(), updates, timestamp - 1, catalog, budgets.scan());
                 }

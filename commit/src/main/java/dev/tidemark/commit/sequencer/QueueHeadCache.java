@@ -30,6 +30,7 @@ final class QueueHeadCache {
     private static final int MAX_TOTAL_BYTES = 8 << 20;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int ROW_OVERHEAD_BYTES = 128;
+    private static final long MAX_LAG_MICROS = 1_000_000;
 
     private final Tail tail;
 
@@ -42,16 +43,30 @@ final class QueueHeadCache {
         this.tail = tail;
     }
 
-    /** Keeps the refill of {@code request}, if it has one and {@code catalog} is its catalog. */
+    /** Keeps the refills of {@code request}, if {@code catalog} is its catalog. */
     void addRefill(CommitRequest request, Catalog catalog) {
-        QueueHead head = request.reads().head();
-        if (head == null || head.refill() == null || request.catalogVersion() != catalog.version()) {
+        if (request.catalogVersion() != catalog.version()) {
             return;
         }
-        Entry entry = new Entry(head.hint(), head.refill(), catalog, request.readTimestamp());
-        removeEntry(head.hint());
+        QueueHead head = request.reads().head();
+        if (head != null && head.refill() != null) {
+            replaceEntry(head.hint(), head.refill(), catalog, request.readTimestamp());
+        }
+        request.reads().refills().forEach((hint, refill) -> {
+            // Many requests may send one at once, and an older one would have to catch up with the tail again.
+            if (!(entries.get(hint) instanceof Entry entry
+                    && entry.catalogVersion == catalog.version()
+                    && entry.timestamp >= request.readTimestamp())) {
+                replaceEntry(hint, refill, catalog, request.readTimestamp());
+            }
+        });
+    }
+
+    private void replaceEntry(ReadSpec hint, QueueHead.Refill refill, Catalog catalog, long timestamp) {
+        Entry entry = new Entry(hint, refill, catalog, timestamp);
+        removeEntry(hint);
         if (entry.byteCount <= MAX_ENTRY_BYTES) {
-            addEntry(head.hint(), entry);
+            addEntry(hint, entry);
         }
     }
 
@@ -76,6 +91,15 @@ final class QueueHeadCache {
         List<Update> rows =
                 prefix.rows().stream().map(row -> new Update(row, 1)).toList();
         return List.of(new CarriedRead(hint, rows), new CarriedRead(prefix.createRead(entry.table), rows));
+    }
+
+    /** Like {@link #findReads}, but returns null if advancing the entry may cost much more than advancing a read at {@code readTimestamp}. */
+    @Nullable
+    List<CarriedRead> findRecentReads(
+            ReadSpec hint, long readTimestamp, Catalog catalog, long lastTimestamp, WorkBudget scanBudget) {
+        return entries.get(hint) instanceof Entry entry && entry.timestamp >= readTimestamp - MAX_LAG_MICROS
+                ? findReads(hint, catalog, lastTimestamp, scanBudget)
+                : null;
     }
 
     private void addEntry(ReadSpec hint, Entry entry) {

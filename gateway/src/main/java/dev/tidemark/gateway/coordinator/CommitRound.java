@@ -13,8 +13,10 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -171,6 +173,12 @@ final class CommitRound {
     private @Nullable RoundResult attemptCommit() {
         QueueHead head = QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
         CommitRequest.ReservationRequest reservation = chooseReservation(head != null);
+        // Refills help only a transaction that can be folded, so they back off exponentially. Their reads would prolong
+        // a reservation.
+        Map<ReadSpec, QueueHead.Refill> refills =
+                head == null && !holdsReservation && Integer.bitCount(mismatchCount) == 1
+                        ? QueueHeadReader.readRefills(live, state.getSource())
+                        : Map.of();
         while (true) {
             CommitRequest request = RequestBuilder.build(
                     workspace,
@@ -179,6 +187,7 @@ final class CommitRound {
                     catalogChange == null ? null : catalogChange.catalog(),
                     reservations.addCatalogTimeout(reservation),
                     head,
+                    refills,
                     this::needsUpload);
             state.setPhase(Progress.Phase.COMMITTING);
             state.countAttempt();
@@ -199,6 +208,7 @@ final class CommitRound {
                         return recorded;
                     }
                     head = live.findOnlyHint() == null ? null : head;
+                    refills = Map.of();
                     continue;
                 }
                 case SequencerResponse.Refused(SqlError error) -> throw error.toException();

@@ -13,16 +13,21 @@ import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Describes the {@link QueueHead} of a commit request. */
+/** Describes the {@link QueueHead} of a commit request, and reads its refills. */
 final class QueueHeadReader {
     private static final int MAX_REFILL_ROW_COUNT = 1024;
     private static final int REFILL_BYTES = 128 << 10;
 
     /** The rows can be wider than those of the hint, and replicas return more than the limit. */
-    private static final int MAX_READ_BYTES = 8 * REFILL_BYTES;
+    private static final int READ_BYTES_FACTOR = 8;
+
+    /** With more hints, their shares of the refill's rows would hardly exceed what they carry. */
+    private static final int MAX_HINT_COUNT = 128;
 
     private QueueHeadReader() {}
 
@@ -39,7 +44,27 @@ final class QueueHeadReader {
                 hint.spec(),
                 prefix,
                 holdsReservation,
-                holdsReservation ? readRefill(hint, table, source, live.getTimestamp()) : null);
+                holdsReservation ? readRefill(hint, table, source, live.getTimestamp(), 1) : null);
+    }
+
+    /** Returns a refill for each hint of {@code live}, if it is small. Together they are as large as that of one queue head. */
+    static Map<ReadSpec, QueueHead.Refill> readRefills(LiveTransaction live, DataSource source) {
+        List<CarriedRead> hints = live.getCarriedReads().stream()
+                .filter(read -> read.spec().reduction() instanceof ReadSpec.TopRows top
+                        && top.isHint()
+                        && top.projection() == null)
+                .toList();
+        Map<ReadSpec, QueueHead.Refill> refills = new LinkedHashMap<>();
+        if (live.isSmall() && hints.size() <= MAX_HINT_COUNT) {
+            for (CarriedRead hint : hints) {
+                TableDefinition table = live.getCatalog().getTable(hint.spec().tableId());
+                if (readRefill(hint, table, source, live.getTimestamp(), hints.size())
+                        instanceof QueueHead.Refill refill) {
+                    refills.put(hint.spec(), refill);
+                }
+            }
+        }
+        return refills;
     }
 
     /**
@@ -47,21 +72,22 @@ final class QueueHeadReader {
      * every partition. Returns null if the rows are too wide.
      */
     private static QueueHead.@Nullable Refill readRefill(
-            CarriedRead hint, TableDefinition table, DataSource source, long timestamp) {
+            CarriedRead hint, TableDefinition table, DataSource source, long timestamp, int hintCount) {
         int rowBytes = hint.rows().stream()
                 .mapToInt(update -> update.row().getEncoded().length)
                 .max()
                 .orElse(REFILL_BYTES);
-        int limit = Math.min(MAX_REFILL_ROW_COUNT, REFILL_BYTES / rowBytes);
+        int limit = Math.min(MAX_REFILL_ROW_COUNT, REFILL_BYTES / rowBytes) / hintCount;
+        int maxReadBytes = READ_BYTES_FACTOR * REFILL_BYTES;
         ReadSpec.TopRows top = OrderedPrefix.getReduction(hint.spec());
         ReadSpec longHint = hint.spec().withReduction(new ReadSpec.TopRows(top.order(), limit, true));
-        List<Row> candidates = limit <= top.limit() ? null : readRows(source, longHint, timestamp);
+        List<Row> candidates = limit <= top.limit() ? null : readRows(source, longHint, timestamp, maxReadBytes);
         if (candidates == null) {
             return null;
         }
         OrderedPrefix prefix = OrderedPrefix.ofResult(longHint, candidates);
         ReadSpec read = prefix.createRead(table);
-        List<Row> rows = readRows(source, read, timestamp);
+        List<Row> rows = readRows(source, read, timestamp, maxReadBytes / hintCount);
         if (rows == null) {
             return null;
         }
@@ -69,8 +95,8 @@ final class QueueHeadReader {
         return new QueueHead.Refill(read, rows, prefix.last() == null);
     }
 
-    /** Returns null if the rows take more than {@link #MAX_READ_BYTES}. */
-    private static @Nullable List<Row> readRows(DataSource source, ReadSpec spec, long timestamp) {
+    /** Returns null if the rows take more than {@code maxBytes}. */
+    private static @Nullable List<Row> readRows(DataSource source, ReadSpec spec, long timestamp, int maxBytes) {
         List<Row> rows = new ArrayList<>();
         long byteCount = 0;
         try (UpdateCursor cursor = source.read(spec, timestamp)) {
@@ -79,7 +105,7 @@ final class QueueHeadReader {
                     rows.add(update.row());
                     byteCount += update.row().getEncoded().length;
                 }
-                if (byteCount > MAX_READ_BYTES) {
+                if (byteCount > maxBytes) {
                     return null;
                 }
             }

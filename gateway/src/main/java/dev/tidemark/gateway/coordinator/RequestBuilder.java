@@ -43,6 +43,7 @@ final class RequestBuilder {
             @Nullable Catalog newCatalog,
             CommitRequest.@Nullable ReservationRequest reservation,
             @Nullable QueueHead head,
+            Map<ReadSpec, QueueHead.Refill> refills,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction live = workspace.getLive();
         List<@Nullable Selection> selections = findSelections(live);
@@ -75,7 +76,7 @@ final class RequestBuilder {
                 live.getTimestamp(),
                 live.getCatalog().version(),
                 arrivalTimestamp,
-                describeReads(workspace, folding, head),
+                describeReads(workspace, folding, head, refills),
                 statements,
                 plans.isEmpty() ? Map.of() : plans,
                 live.getError(),
@@ -106,7 +107,8 @@ final class RequestBuilder {
         return live.isStaged() && isLinear(live) ? Folding.LINEAR : Folding.NONE;
     }
 
-    private static CommitRequest.Reads describeReads(Workspace workspace, Folding folding, @Nullable QueueHead head) {
+    private static CommitRequest.Reads describeReads(
+            Workspace workspace, Folding folding, @Nullable QueueHead head, Map<ReadSpec, QueueHead.Refill> refills) {
         LiveTransaction live = workspace.getLive();
         List<ReadSpec> validated = live.listStreamedReads();
         if (live.isSmall()) {
@@ -115,7 +117,8 @@ final class RequestBuilder {
                     CarriedReads.encode(live.getCarriedReads(), live.getCatalog()),
                     List.of(),
                     validated,
-                    head);
+                    head,
+                    refills);
         }
 
         return new CommitRequest.Reads(
