@@ -8,6 +8,6 @@
 
 **Fix.** A failed write that is kept counts too. That transaction now gets 54000 at its 138th statement.
 
-**Not examined.** Up to 64 statements of a transaction that fail to plan are kept without being counted.
+**Siblings.** 22 statements with a literal of 20 MB that failed to plan stopped the node too, as did 42 queries with a comment of that size. A text above 8 KiB that the transaction keeps now counts.
 
-**Test.** `MemoryBoundsTest.failedWritesCountTowardTheLimitOfTheirSession`.
+**Tests.** `MemoryBoundsTest.failedWritesCountTowardTheLimitOfTheirSession` and `textsOfValidatedQueriesCountUntilTheirTransactionEnds`.

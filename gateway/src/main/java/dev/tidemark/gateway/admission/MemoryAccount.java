@@ -30,7 +30,7 @@ public final class MemoryAccount {
     private Supplier<Cancellation> cancellation = () -> NEVER_CANCELLED;
     private long usedBytes;
     private long reservedBytes;
-    /** The part of {@link #usedBytes} that evaluated writes keep until their transaction ends. */
+    /** The part of {@link #usedBytes} that evaluated statements keep until their transaction ends. */
     private long transactionBytes;
 
     public MemoryAccount(Admission admission) {
@@ -92,7 +92,7 @@ public final class MemoryAccount {
         }
     }
 
-    /** As {@link #restoreBytes}, for a write that its transaction keeps. */
+    /** As {@link #restoreBytes}, for a statement that its transaction keeps. */
     public void addTransactionBytes(long bytes) {
         restoreBytes(bytes);
         setTransactionBytes(transactionBytes + bytes);

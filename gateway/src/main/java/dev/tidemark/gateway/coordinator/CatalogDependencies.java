@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * hold: streamed queries, and statements that failed whatever the data. Not thread-safe.
  */
 public final class CatalogDependencies {
-    /** Each failure retains its statement, which is counted only for a write that was queued. */
+    /** Each failure retains its statement, of which not all is counted. */
     private static final int MAX_FAILURE_COUNT = 64;
 
     private final Map<ExecutablePlan, Function<Catalog, ExecutablePlan>> planners = new IdentityHashMap<>(0);
     private final List<PlanningError> planningErrors = new ArrayList<>(0);
     private int failureCount;
-    private @Nullable Function<Catalog, ?> lastFailurePlanner;
+    private @Nullable Function<Catalog, ?> lastPlanner;
 
     /** Whether a dependency was not retained, so that every other catalog is invalid. */
     private boolean incomplete;
@@ -47,7 +47,9 @@ public final class CatalogDependencies {
     }
 
     void addPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
-        planners.putIfAbsent(plan, planner);
+        if (planners.putIfAbsent(plan, planner) == null) {
+            lastPlanner = planner;
+        }
     }
 
     /** Adds {@code plan} of a statement that there is no memory to retain. */
@@ -77,15 +79,15 @@ public final class CatalogDependencies {
                         .allMatch(failure -> hasSameError(failure.error(), failure.planner(), catalog));
     }
 
-    /** Returns whether {@code planner} is that of the last failure that was retained. */
-    boolean isLastFailure(Function<Catalog, ?> planner) {
-        return planner.equals(lastFailurePlanner);
+    /** Returns whether {@code planner} is the last one that was retained. */
+    boolean isLastAdded(Function<Catalog, ?> planner) {
+        return planner.equals(lastPlanner);
     }
 
     private boolean tryCountFailure(Function<Catalog, ?> planner) {
         incomplete |= ++failureCount > MAX_FAILURE_COUNT;
         if (!incomplete) {
-            lastFailurePlanner = planner;
+            lastPlanner = planner;
         }
         return !incomplete;
     }

@@ -339,8 +339,8 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public boolean retainsFailedWrite(Statement failed) {
-        return workspace != null && workspace.retainsFailure(failed);
+    public boolean retainsStatement(Function<Catalog, ?> planner) {
+        return workspace != null && workspace.retainsStatement(planner);
     }
 
     @Override

@@ -158,8 +158,8 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
-    public boolean retainsFailedWrite(Statement failed) {
-        return delegate.retainsFailedWrite(failed);
+    public boolean retainsStatement(Function<Catalog, ?> planner) {
+        return delegate.retainsStatement(planner);
     }
 
     @Override

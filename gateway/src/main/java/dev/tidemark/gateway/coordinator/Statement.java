@@ -37,6 +37,10 @@ public record Statement(
             return getAsLong();
         }
 
+        default String getText() {
+            return "";
+        }
+
         default boolean isQuery() {
             return false;
         }

@@ -82,8 +82,8 @@ public interface Transaction extends AutoCloseable {
     /** Declares that DDL may follow the next buffered writes, and must then read their rows however many they are. */
     default void expectDdl() {}
 
-    /** Returns whether {@code failed}, for which {@link #bufferWrite} has just thrown, is kept so that the commit can validate its error. */
-    default boolean retainsFailedWrite(Statement failed) {
+    /** Returns whether the statement of {@code planner}, which has just run or failed, is kept so that the commit can validate it. */
+    default boolean retainsStatement(Function<Catalog, ?> planner) {
         return false;
     }
 

@@ -171,10 +171,10 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return index < statements.size() && statements.get(index) == statement;
     }
 
-    /** Returns whether {@code failed}, which is the last statement that was evaluated, is kept to validate its error. */
-    boolean retainsFailure(Statement failed) {
-        return (!statements.isEmpty() && hasStatement(statements.size() - 1, failed))
-                || dependencies.isLastFailure(failed.planner());
+    /** See {@link Transaction#retainsStatement}. */
+    boolean retainsStatement(Function<Catalog, ?> planner) {
+        return (!statements.isEmpty() && planner.equals(statements.getLast().planner()))
+                || dependencies.isLastAdded(planner);
     }
 
     void truncateStatements(int statementCount) {

@@ -50,6 +50,11 @@ final class StatementDigests {
             }
 
             @Override
+            public String getText() {
+                return portal.getStatement().getVisibleText();
+            }
+
+            @Override
             public boolean isQuery() {
                 return portal.getPlan().getKind() == StatementKind.QUERY;
             }

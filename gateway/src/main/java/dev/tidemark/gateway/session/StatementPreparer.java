@@ -147,7 +147,7 @@ final class StatementPreparer {
 
     private CompiledStatement planParsed(ParsedStatement parsed, List<SqlType> declaredTypes) {
         try {
-            return planWithFreshCatalog(catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+            return planWithFreshCatalog(parsed.text(), catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
         } catch (SqlException e) {
             HashCode textHash = StatementDigests.hashText(parsed.text());
             recordFailure(parsed, textHash, e);
@@ -202,7 +202,7 @@ final class StatementPreparer {
     CompiledStatement revalidatePlan(PreparedStatement statement) {
         checkAllowed(statement.getLastPlan().parsed());
         try {
-            return planWithFreshCatalog(statement::getPlan);
+            return planWithFreshCatalog(statement.getVisibleText(), statement::getPlan);
         } catch (SqlException e) {
             recordFailure(statement.getLastPlan().parsed(), statement.getTextHash(), e);
             UnplannableWrites.checkMayBeResubmitted(
@@ -266,7 +266,7 @@ final class StatementPreparer {
     }
 
     /** Plans with the cached catalog, and again with the latest before reporting an error that DDL on another gateway may have resolved. */
-    private CompiledStatement planWithFreshCatalog(Function<Catalog, CompiledStatement> planner) {
+    private CompiledStatement planWithFreshCatalog(String text, Function<Catalog, CompiledStatement> planner) {
         Catalog catalog = resources.coordinator().getCatalog();
         try {
             return planner.apply(catalog);
@@ -281,7 +281,7 @@ final class StatementPreparer {
                     failure = latestFailure;
                 }
             }
-            machine.recordPlanningError(failure.getError(), planner);
+            machine.recordPlanningError(failure.getError(), planner, text);
             throw failure;
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -29,6 +30,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * owner and every cursor that it returned have closed it, because a suspended portal can outlive a commit.
  */
 final class OpenTransaction {
+    private static final int MAX_UNCOUNTED_TEXT_LENGTH = 8 << 10;
+
     private final SessionResources resources;
     private final Transaction transaction;
     private final boolean singleQuery;
@@ -46,6 +50,7 @@ final class OpenTransaction {
     private boolean locking;
     private boolean hasOnlyPointAccess = true;
     private long bufferedBytes;
+    private @Nullable Set<String> countedTexts;
     private @Nullable SqlError fatalError;
     private int referenceCount = 1;
 
@@ -91,8 +96,21 @@ final class OpenTransaction {
         transaction.expectDdl();
     }
 
-    void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text) {
         transaction.recordPlanningError(error, planner, getCancellation());
+        countRetainedText(planner, text);
+    }
+
+    /** Counts a long {@code text} if the coordinator keeps its statement. All executions of a prepared statement share one. */
+    private void countRetainedText(Function<Catalog, ?> planner, String text) {
+        if (text.length() > MAX_UNCOUNTED_TEXT_LENGTH && transaction.retainsStatement(planner)) {
+            if (countedTexts == null) {
+                countedTexts = Sets.newIdentityHashSet();
+            }
+            if (countedTexts.add(text)) {
+                addBufferedBytes(text.length());
+            }
+        }
     }
 
     boolean hasLockingRead() {
@@ -118,7 +136,7 @@ final class OpenTransaction {
             if (!singleQuery
                     && CatalogDependencies.hasSameError(
                             e.getError(), planner, resources.coordinator().getCatalog())) {
-                recordPlanningError(e.getError(), planner);
+                transaction.recordPlanningError(e.getError(), planner, getCancellation());
             }
             throw e;
         }
@@ -126,7 +144,11 @@ final class OpenTransaction {
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
-        return runPlannedRead(statement.planner(), () -> startQuery(statement));
+        try {
+            return runPlannedRead(statement.planner(), () -> startQuery(statement));
+        } finally {
+            countRetainedText(statement.planner(), statement.digest().getText());
+        }
     }
 
     private StatementResult startQuery(Statement statement) {
@@ -188,7 +210,7 @@ final class OpenTransaction {
             try {
                 return transaction.bufferWrite(statement, resources.settings().peekRequestId(), getCancellation());
             } catch (SqlException e) {
-                if (transaction.retainsFailedWrite(statement)) {
+                if (transaction.retainsStatement(statement.planner())) {
                     addBufferedBytes(statementBytes);
                 }
                 throw e;

@@ -442,9 +442,9 @@ public final class TransactionMachine {
     }
 
     /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
-    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner) {
+    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text) {
         if (state == State.EXPLICIT && mayHaveSavepoint()) {
-            runner.recordPlanningError(error, planner);
+            runner.recordPlanningError(error, planner, text);
         }
     }
 

@@ -135,6 +135,20 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT missing%d, '%s' FROM sizes", "SELECT id AS c%d /* %s */ FROM sizes"})
+    void textsOfValidatedQueriesCountUntilTheirTransactionEnds(String template) throws Exception {
+        executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY)", "BEGIN", "SAVEPOINT attempt");
+        for (int index = 0; index < 20; index++) {
+            assertThat(executeForOutcome(connection, template.formatted(index, "x".repeat(1_000_000))))
+                    .containsAnyOf(SUCCESS, "42703");
+            executeAll(connection, "ROLLBACK TO attempt");
+        }
+        assertThat(readUsedMemoryBytes()).isGreaterThan(18_000_000);
+        executeAll(connection, "COMMIT");
+        assertThat(readUsedMemoryBytes()).isLessThan(5_000_000);
+    }
+
     /** Each result is read completely when its cursor is declared, and together they exceed the pool. */
     @Test
     void idleCursorsOfCompleteResultsYieldToOtherStatements() throws Exception {
