@@ -18,3 +18,4 @@ shifts per new row, which spares sorts with few keys.
 and each later one there then shifts all of them.
 
 **Test.** `SpilledOrdinalsTest.numbersOfASortStayUniqueAndAscending` and `ContendedWriteProgressTest.sortedInsertSelectWithIdentityColumnCatchesUpWithANewFirstRow`.
+With the fix reverted, the first gets 53200 for all 16 seeds, and the COMMIT of the second fails.

@@ -9,3 +9,4 @@ Found by the independent testers of sweeps and of recorded histories, which are 
 - **Rejected.** Summing the earlier statements' updates at each read, which is quadratic for a batch that updates one row many times.
 - **Cost.** A join that loads further rows during such a catch-up does so on one thread.
 - **Test.** `LivelockTest.sweepBeforeAnotherStatementOfItsBatchCommits`. `StagedCatchUpTest` and `LiveTransactionPropertyTest` check the results.
+- **Later check.** The stop of the gateway did not recur. On a heap of 1 GiB, five kinds of atomic batches of 450,000 updates committed beside a writer. Of three such batches at once, two got 53000. Its cause remains unknown.

@@ -9,3 +9,4 @@
 **Fix.** Both split each update into batches first, in loads and in catch-ups.
 
 **Test.** `SpilledOrdinalsTest.equalRowsAreNumberedBatchByBatch`.
+Its first version also passed with the fix reverted, because no update of its join had a multiplicity. Each now stands for 250,000 rows, and both cases fail without the fix.

@@ -19,3 +19,6 @@ got 53200. A key between the two memory limits costs up to nine additional scans
 
 **Test.** `LargeJoinKeyTest` and `SubqueryCutoffTest`. The first replaces the test that expected 53200 for a large key. The small limits of
 `DataflowPropertyTest` also stream.
+With the streaming disabled, `SubqueryCutoffTest` gets 53200.
+
+**Later check.** Four queries and writes with a range join of 1.5 million by 1.5 million rows, on a heap of 1 GiB, ended within 50 ms of their `statement_timeout`.

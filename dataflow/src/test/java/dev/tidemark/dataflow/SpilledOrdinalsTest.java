@@ -82,9 +82,11 @@ class SpilledOrdinalsTest {
         for (long id = 0; id < 500; id++) {
             database.upsertRow(UNINDEXED, Row.of(id, 0L, 0L, 0L));
         }
-        Plan column = sortRows(new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2))), false);
+        // The scan of each right input merges its equal rows, so every update of the joins stands for 250,000 rows.
+        Plan column = new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2)));
         Plan pairs = new Plan.Join(Plan.JoinKind.INNER, column, column, List.of(), null);
-        try (Dataflow dataflow = startNumbering(isSorted ? sortRows(pairs, false) : pairs);
+        Plan triples = new Plan.Join(Plan.JoinKind.INNER, pairs, column, List.of(), null);
+        try (Dataflow dataflow = startNumbering(isSorted ? sortRows(triples, false) : triples);
                 UpdateCursor cursor = dataflow.hydrate(database.getTimestamp())) {
             assertThat(Cursors.iterateUpdates(cursor).next().diff()).isOne();
 

@@ -49,8 +49,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
         RepeatedStatements.startSessions(
                 openConnections(4), Duration.ofMillis(10), _ -> "UPDATE depots SET scanned_at = now()");
 
-        assertThat(executeUpdate(connection, sweepSql + " AND events.id >= -150000"))
-                .isEqualTo(150_000);
+        assertThat(executeUpdate(connection, sweepSql)).isEqualTo(STALE_ROW_COUNT);
     }
 
     @Test
