@@ -79,6 +79,8 @@ final class NodeCompiler {
             case PhysicalPlan.Union union ->
                 new UnionNode(union.inputs().stream().map(this::compile).toList());
             case PhysicalPlan.Ordinal ordinal -> compileOrdinal(ordinal);
+            case PhysicalPlan.SkipConflicts skip ->
+                new SkipConflictsNode(compile(skip.input()), skip.order(), skip.keys(), skip.width());
             case PhysicalPlan.Sort sort -> new SortNode(compile(sort.input()), sort.order());
             case PhysicalPlan.TopK topK -> compileTopK(topK);
             case PhysicalPlan.Aggregate aggregate -> compileAggregate(aggregate);

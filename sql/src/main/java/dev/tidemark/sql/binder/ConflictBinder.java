@@ -176,10 +176,11 @@ final class ConflictBinder {
                     EquiCondition.equateAll(selectColumns(proposed, key), existing.getColumns(key), false));
         }
         Projection inserted = new Projection(rows, proposed.columns());
+        if (numbered != null && keys.size() > 1) {
+            return skipConflictsInOrder(inserted, numbered.order());
+        }
         if (numbered != null) {
-            inserted = keys.size() == 1
-                    ? keepFirstOfEachKey(inserted, numbered)
-                    : skipConflictsInOrder(inserted, numbered.order());
+            inserted = keepFirstOfEachKey(inserted, numbered);
         }
         return target.finishWrite(
                 target.deriveReturningOrder(inserted.relation()),
@@ -195,14 +196,26 @@ final class ConflictBinder {
     }
 
     /** With several constraints, whether a row is skipped depends on which earlier rows were, so one function sees all rows. */
-    private Projection skipConflictsInOrder(Projection rows, List<AggregateCall.Ordering> order) {
-        return expandGroups(
+    private BoundWrite skipConflictsInOrder(Projection rows, List<AggregateCall.Ordering> order) {
+        // Positions in the function's output would all change with an early row, unlike the sort keys.
+        List<AggregateCall.Ordering> returningOrder = target.hasReturningClause() ? order : List.of();
+        List<Column> fields = Relations.concat(rows.columns(), listSortColumns(returningOrder));
+        Projection inserted = expandGroups(
                 new Projection(rows.relation(), List.of()),
-                rows.columns(),
+                fields,
                 order,
                 KeyConflicts.SKIP_FUNCTION,
                 keys,
-                planning.createColumnsFor(rows.columns()));
+                planning.createColumnsFor(fields));
+        int width = rows.columns().size();
+        return target.finishWrite(
+                new RowOrders.Ordered(
+                        inserted.relation(),
+                        replaceSortColumns(
+                                returningOrder, inserted.columns().stream().skip(width))),
+                null,
+                WriteTarget.RowVersion.of(inserted.columns().subList(0, width)),
+                List.of());
     }
 
     /** Returns the {@code columns} that {@code function} computes from the array of the {@code fields} of each group's rows, and from {@code conflictKeys}. */

@@ -129,6 +129,8 @@ public final class PlanPrinter {
                         "Union all", List.of(), inputs, inputs.getFirst().columnNames());
             }
             case PhysicalPlan.Ordinal ordinal -> describeOrdinal(ordinal.plan(), describePlan(ordinal.input()));
+            case PhysicalPlan.SkipConflicts skip ->
+                ExplainNode.of("Skip conflicts", describeSort(skip.order(), describePlan(skip.input())));
             case PhysicalPlan.Sort sort -> describeSort(sort.order(), describePlan(sort.input()));
             case PhysicalPlan.TopK topK -> describeTopK(topK.plan(), describePlan(topK.input()));
             case PhysicalPlan.Aggregate aggregate -> {

@@ -139,8 +139,8 @@ public final class KeyConflicts {
         return changes.iterator();
     }
 
-    /** Each key starts with the index of its constraint. A key that contains NULL is omitted, because it conflicts with none. */
-    private static List<Bytes> encodeRowKeys(Row row, Row keys) {
+    /** {@code keys} is the value of {@link #encodeKeys}. Each returned key starts with the index of its constraint. A key that contains NULL is omitted, because it conflicts with none. */
+    public static List<Bytes> encodeRowKeys(Row row, Row keys) {
         List<Bytes> encoded = new ArrayList<>();
         for (int index = 0; index < keys.getWidth(); index++) {
             List<Integer> columns = listKeyColumns(keys, index);

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.physical;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.function.KeyConflicts;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
@@ -100,6 +102,9 @@ public sealed interface PhysicalPlan {
     /** If {@code order} is present, the numbers ascend in it even for rows that arrive later. */
     record Ordinal(
             PhysicalPlan input, Plan.Ordinal plan, @Nullable List<SortKey> order) implements PhysicalPlan {}
+
+    /** Keeps the rows that {@link KeyConflicts#SKIP_FUNCTION} returns for the rows of {@code input} in {@code order}, and for {@code keys}. */
+    record SkipConflicts(PhysicalPlan input, List<SortKey> order, Row keys, int width) implements PhysicalPlan {}
 
     record Sort(PhysicalPlan input, List<SortKey> order) implements PhysicalPlan {}
 

@@ -90,17 +90,9 @@ public final class PhysicalPlanner {
             case Plan.Project project
             when project.input() instanceof Plan.FlatMap flatMap ->
                 planProject(
-                        project,
-                        keyColumns,
-                        new PhysicalPlan.FlatMap(
-                                planLoad(
-                                        flatMap.input(),
-                                        mapToInput(flatMap, mapToInput(project, keyColumns)),
-                                        constant),
-                                flatMap,
-                                project));
+                        project, keyColumns, planFlatMap(flatMap, mapToInput(project, keyColumns), constant, project));
             case Plan.Project project -> planProject(project, keyColumns, input.get());
-            case Plan.FlatMap flatMap -> new PhysicalPlan.FlatMap(input.get(), flatMap, flatMap);
+            case Plan.FlatMap flatMap -> planFlatMap(flatMap, keyColumns, constant, flatMap);
             case Plan.Ordinal ordinal ->
                 new PhysicalPlan.Ordinal(
                         input.get(),
@@ -128,6 +120,13 @@ public final class PhysicalPlanner {
                 yield fragment.layout() == null ? read : makeResumable(plan, read);
             }
         };
+    }
+
+    private PhysicalPlan planFlatMap(Plan.FlatMap flatMap, List<Integer> keyColumns, boolean constant, Plan consumer) {
+        return SkipConflictsPlanner.tryPlan(flatMap, this) instanceof PhysicalPlan skip
+                ? skip
+                : new PhysicalPlan.FlatMap(
+                        planLoad(flatMap.input(), mapToInput(flatMap, keyColumns), constant), flatMap, consumer);
     }
 
     private PhysicalPlan planRewrite(Plan original, Plan rewritten, List<Integer> keyColumns, boolean constant) {
