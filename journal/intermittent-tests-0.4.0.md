@@ -1,6 +1,6 @@
 # Other seeds and saturated processors, before 0.4.0
 
-A developer, a model, ran the unit suites with other seeds, and 17 classes of system tests, on five cores that the runs saturated together.
+A developer, a model, ran the unit suites with other seeds, and over 30 classes of system tests, on five cores that the runs saturated together.
 Some test processes were also paused for up to 0.3 s at random. The simulations of `gateway` gave the same 4,357 event counts and
 virtual times in two JVMs with 2 and 32 processors.
 
@@ -11,6 +11,7 @@ virtual times in two JVMs with 2 and 32 processors.
 | `LeaderClientTest`, `BacklogRecoveryTest` | Two of four runs of `log` had an election that no fault caused, which `LogCluster.commitEntries` did not expect | It requires a later term whose leader holds every acknowledged entry, and appends the rest, in at most three terms. `awaitConvergence` also waits for equal terms |
 | `BacklogRecoveryTest` | It took the first leader for the leader throughout | It reads the entries after convergence. The truncation scenario starts again, at most twice, if another replica leads |
 | `LargeValuesTest` | One of 30 concurrent sorts waited over 30 s for the worker, and got the documented 57P03 | That statement runs again alone, and must then give an accepted outcome |
+| `MemoryBoundsTest` | The test of cached plans took 44 s in CI and 83 s here, with its setup, and its 200 rounds had 60 s in all | The timeout, which only ends a hang, applies to each round |
 
 ## Differences from PostgreSQL
 

@@ -32,13 +32,11 @@ class MemoryBoundsTest extends SingleNodeFixture {
             executeAll(connection, "CREATE TABLE wide_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
         }
         String join = "SELECT id FROM wide_0 JOIN wide_1 USING (id)";
-        addTimeout(() -> {
-                    for (int round = 0; round < 200; round++) {
-                        assertNodeSurvived(executeForOutcome(
-                                connection, "CREATE TABLE unrelated (id int)", join, "DROP TABLE unrelated", join));
-                    }
-                })
-                .run();
+        for (int round = 0; round < 200; round++) {
+            addTimeout(() -> assertNodeSurvived(executeForOutcome(
+                            connection, "CREATE TABLE unrelated (id int)", join, "DROP TABLE unrelated", join)))
+                    .run();
+        }
     }
 
     @Test
