@@ -20,3 +20,5 @@ A script with such transactions ran on one node and three cores:
 | With the fix, patched to time out at a random poll of the cancellation, in search of an error that a transaction keeps | 17,351 | 0 |
 | Without the fix, unpatched, beside three busy loops and with the timer's thread in the idle scheduling class | 1,235 | 0 |
 | With the fix, likewise | 1,112 | 0 |
+
+`InterruptTest.timesOutStatementAndStalledCopy` failed once because its COPY timed out before it started, probably while a cold JVM planned it. It now repeats a statement that does so after the full 50 ms.

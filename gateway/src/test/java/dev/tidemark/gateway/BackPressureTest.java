@@ -125,8 +125,9 @@ class BackPressureTest extends GatewayFixture {
         String largeQuery = "SELECT length('" + "x".repeat(200_000) + "')";
         try (MemoryContext _ = fillSmallPool()) {
             waiting.addMessage('Q', largeQuery).send();
-            waitUntil(() -> !client.queryRow("SELECT state FROM tidemark.sessions WHERE node_id = 2")
-                    .equals("idle"));
+            waitUntil(() -> client.queryRow(
+                            "SELECT count(*) FROM tidemark.sessions WHERE node_id = 2 AND state = 'active'")
+                    .equals("1"));
             waiting.sendCancelRequest(small.getPort(), 0);
             assertThat(waiting.readUntilReady()).isEqualTo("E(57014) Z(I)");
 

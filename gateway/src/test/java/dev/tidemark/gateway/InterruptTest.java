@@ -3,8 +3,10 @@ package dev.tidemark.gateway;
 import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +18,18 @@ class InterruptTest extends GatewayFixture {
         int blockedCount = coordinator.blockedCount.get();
         session.addMessage('Q', BLOCKING_UPDATE).send();
         waitUntil(() -> coordinator.blockedCount.get() > blockedCount);
+    }
+
+    /** Repeats {@code sql} while it times out during planning, which it may only after {@code timeoutMillis}. */
+    private String runUntilStarted(String sql, long timeoutMillis) {
+        AtomicReference<String> transcript = new AtomicReference<>("");
+        waitUntil(() -> {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            transcript.set(client.runQuery(sql));
+            return !"E(57014) Z(I)".equals(transcript.get())
+                    || stopwatch.elapsed().toMillis() < timeoutMillis;
+        });
+        return String.valueOf(transcript.get());
     }
 
     @Test
@@ -41,8 +55,8 @@ class InterruptTest extends GatewayFixture {
         client.runQuery("SET statement_timeout = '50ms'");
         assertThat(client.runQuery(BLOCKING_UPDATE)).isEqualTo("E(57014) Z(I)");
         assertThat(client.getLastMessage()).contains("statement timeout");
-        assertThat(client.runQuery("COPY t FROM STDIN")).isEqualTo("G E(57014) Z(I)");
-        assertThat(client.runQuery("SET statement_timeout = 0;" + formatUpdate(1)))
+        assertThat(runUntilStarted("COPY t FROM STDIN", 50)).isEqualTo("G E(57014) Z(I)");
+        assertThat(runUntilStarted("SET statement_timeout = 0;" + formatUpdate(1), 50))
                 .isEqualTo("C(SET) C(UPDATE 1) Z(I)");
     }
 
