@@ -8,5 +8,6 @@
 
 **Fix.** `OutcomeReader` ignores such a fence from before a restore, so the id reads `unknown` and gets TM003. Both use `OutcomeHorizon.isDiscardable`, which also waits for the id's own time, so an ignored fence never lets its id commit.
 The restore also deletes the fence of an id that had expired before the backup, as the tester suspected it should.
+It deletes the marker of an id that the target had purged, which made every later purge fail with 40001; the independent tester of operations, a model, read that in the code.
 
-**Test.** `RestoreTest.expiredLookUpOnTheTargetDoesNotDenyARestoredWrite` and `lookUpOnTheTargetDoesNotDenyAnIdThatExpiredBeforeTheBackup`.
+**Test.** `RestoreTest.expiredLookUpOnTheTargetDoesNotDenyARestoredWrite`, `purgesARestoredOutcomeWhoseIdTheTargetHadPurged` and `lookUpOnTheTargetDoesNotDenyAnIdThatExpiredBeforeTheBackup`.

@@ -172,9 +172,13 @@ final class Portal {
         statement.pinColumns();
     }
 
-    /** Returns the number of the session's latest savepoint when the portal started. */
+    /** Returns the number of the session's latest savepoint when the portal started, or else when it was bound. */
     long getSavepointNumber() {
         return savepointNumber;
+    }
+
+    void setSavepointNumber(long lastSavepointNumber) {
+        savepointNumber = lastSavepointNumber;
     }
 
     void start(long lastSavepointNumber) {

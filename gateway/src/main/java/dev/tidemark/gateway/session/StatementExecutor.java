@@ -89,8 +89,8 @@ final class StatementExecutor {
         preparer.checkAllowed(portal.getPlan().parsed());
         resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
-            if (machine.isInTransactionBlock() && affectsBoundQueries(portal.getPlan())) {
-                startBoundQueries();
+            if (affectsBoundQueries(portal.getPlan())) {
+                startBoundQueries(portal);
             }
             startPortal(portal, maxRowCount, position);
             return;
@@ -121,8 +121,8 @@ final class StatementExecutor {
     }
 
     /** A query must read the state at its Bind message, and belongs to the savepoint of that time. Side effects wait for Execute. */
-    private void startBoundQueries() {
-        for (Portal portal : store.listNewPortals()) {
+    private void startBoundQueries(Portal current) {
+        for (Portal portal : store.listNewPortals(current)) {
             CompiledStatement plan = portal.getPlan();
             if (plan.getAction() instanceof Action.Query
                     && plan.localQuery() == null

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.transaction.TransactionMachine;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,10 +93,14 @@ final class StatementStore {
         return portal;
     }
 
-    List<Portal> listNewPortals() {
-        return portals.values().stream()
-                .filter(portal -> portal.getState() == Portal.State.NEW)
-                .toList();
+    List<Portal> listNewPortals(Portal excluded) {
+        List<Portal> others = new ArrayList<>();
+        for (Portal portal : portals.values()) {
+            if (portal != excluded && portal.getState() == Portal.State.NEW) {
+                others.add(portal);
+            }
+        }
+        return others;
     }
 
     void addPortal(String name, Portal portal) {
@@ -108,6 +113,7 @@ final class StatementStore {
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_PORTAL_COUNT + " portals");
         }
         memory.reserveBytes(portal.getRetainedBytes());
+        portal.setSavepointNumber(machine.getLastSavepointNumber());
         portals.put(name, portal);
     }
 
@@ -138,14 +144,16 @@ final class StatementStore {
 
     /** Closes the portals and cursors that were opened after the savepoint {@code savepointNumber}, whose rows may be undone. */
     void closeOpenedSince(long savepointNumber) {
-        closePortals(portal ->
-                portal.getState() == Portal.State.SUSPENDED && portal.getSavepointNumber() >= savepointNumber);
+        closePortals(
+                portal -> portal.getState() != Portal.State.STARTED && portal.getSavepointNumber() >= savepointNumber);
         cursors.closeOpenedSince(savepointNumber);
     }
 
-    /** Closes the portals that an error invalidates. A suspended one may be resumed after ROLLBACK TO SAVEPOINT. */
+    /** Closes the portals that an error invalidates. A suspended one, or one from before the last savepoint, may be used after ROLLBACK TO SAVEPOINT. */
     void closeUnsuspendedPortals() {
-        closePortals(portal -> portal.getState() != Portal.State.SUSPENDED);
+        closePortals(portal -> portal.getState() == Portal.State.STARTED
+                || (portal.getState() != Portal.State.SUSPENDED
+                        && portal.getSavepointNumber() == machine.getLastSavepointNumber()));
     }
 
     private void closePortals(Predicate<Portal> condition) {

@@ -91,6 +91,11 @@ final class TargetOutcomes {
                         "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed%n",
                         ((TransactionId.Request) outcome.id()).text());
             }
+            // A later purge of the restored outcome needs the key of this marker.
+            if (outcome.id() instanceof TransactionId.Request id
+                    && rowsById.get(PurgedIds.computeMarkerId(id)) instanceof StoredRow marker) {
+                conflicts.add(marker);
+            }
         }
     }
 

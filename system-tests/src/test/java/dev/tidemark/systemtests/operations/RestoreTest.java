@@ -241,6 +241,22 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void purgesARestoredOutcomeWhoseIdTheTargetHadPurged() throws Exception {
+        try (TestCluster target = TestCluster.start(1, "partitions=4")) {
+            String purge = "SELECT * FROM tidemark.purge_outcomes(now())";
+            executeOnCluster(target, "SELECT status FROM tidemark.outcome('committed')");
+            executeOnCluster(target, purge);
+            restoreBackup("payments", target).getSuccessfulOutput();
+
+            try (Connection operator = connectAsUser(target, "operator", "")) {
+                executeAll(operator, purge);
+            }
+
+            assertState(target, formatPayment("committed"), "TM003");
+        }
+    }
+
     /** The header's record follows the magic number, the version, its length and its checksum. */
     private static int findHeaderEnd(byte[] backup) {
         return 4 * Integer.BYTES + ByteBuffer.wrap(backup).getInt(2 * Integer.BYTES);
