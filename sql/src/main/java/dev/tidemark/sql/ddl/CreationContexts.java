@@ -43,6 +43,7 @@ final class CreationContexts {
     private static final String START_TIME = "";
 
     private final Set<Expression.Constant> storedConstants = new LinkedHashSet<>();
+    private final Set<Object> storedValues = new HashSet<>();
 
     /** The expressions of the new plan that the definition evaluates when it is stored. */
     private final List<Expression> expressions = new ArrayList<>();
@@ -59,6 +60,7 @@ final class CreationContexts {
                         storedConstants.addAll(splitConstant(constant));
                     }
                 }));
+        storedConstants.forEach(constant -> storedValues.add(constant.value()));
         Plans.visitExpressions(plan, expression -> collectExpressions(expression, stored.materialized()));
         Set<String> names = new TreeSet<>();
         for (Expression expression : expressions) {
@@ -86,20 +88,27 @@ final class CreationContexts {
     /** Returns one context for each distinct result of the expressions. */
     List<StatementContext> listCandidates() {
         List<String> names = List.copyOf(variables);
-        Set<Object> storedValues = new HashSet<>();
-        storedConstants.forEach(constant -> storedValues.add(constant.value()));
         Map<List<Expression>, StatementContext> candidates = new LinkedHashMap<>();
         List<List<Optional<String>>> combinations = Lists.cartesianProduct(Lists.transform(names, this::listValues));
         for (List<Optional<String>> values : Iterables.limit(combinations, MAX_CONTEXT_COUNT)) {
             StatementContext context = createContext(names, values);
-            List<Expression> results = expressions.stream()
-                    .map(expression -> ConstantFolder.bindContext(expression, context))
-                    .toList();
-            if (!isExhaustive() || results.stream().allMatch(result -> isStored(result, storedValues))) {
+            List<Expression> results = evaluateExpressions(context);
+            if (!isExhaustive() || results.stream().allMatch(this::isStored)) {
                 candidates.putIfAbsent(results, context);
             }
         }
         return List.copyOf(candidates.values());
+    }
+
+    /** Returns whether the stored plan has every constant that {@code context} yields. */
+    boolean yieldsStoredValues(StatementContext context) {
+        return evaluateExpressions(context).stream().allMatch(this::isStored);
+    }
+
+    private List<Expression> evaluateExpressions(StatementContext context) {
+        return expressions.stream()
+                .map(expression -> ConstantFolder.bindContext(expression, context))
+                .toList();
     }
 
     /** A plain view evaluates only its literals, and a materialized one all that reads no column. */
@@ -113,7 +122,7 @@ final class CreationContexts {
         }
     }
 
-    private static boolean isStored(Expression result, Set<Object> storedValues) {
+    private boolean isStored(Expression result) {
         return result instanceof Expression.Constant constant
                 && splitConstant(constant).stream().allMatch(element -> storedValues.contains(element.value()));
     }

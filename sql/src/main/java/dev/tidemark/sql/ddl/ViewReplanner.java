@@ -311,7 +311,8 @@ final class ViewReplanner {
                     candidates.add(candidate);
                 }
                 // A sort key could hold a time or a setting that the stored plan does not show.
-                if (!requiresEqualTerms && new UnorderedPlan(view.plan()).refinesOrderOf(storedRows)) {
+                if (inference.yieldsStoredValues(creation)
+                        && new UnorderedPlan(view.plan()).refinesOrderOf(storedRows)) {
                     reorderedCandidates.add(Map.entry(proposal, candidate));
                 }
             }

@@ -148,9 +148,10 @@ class ViewUpgradeTest {
     }
 
     /** Release 0.2.0 stored the plan of such a text without its ORDER BY. */
-    @Test
-    void addsASortAfterNamesWereExchanged() {
-        String definition = "SELECT price - cost AS margin FROM items";
+    @ParameterizedTest
+    @ValueSource(strings = {"", " WHERE sold_at > '2027-01-01 12:00'"})
+    void addsASortAfterNamesWereExchanged(String filter) {
+        String definition = "SELECT price - cost AS margin FROM items" + filter;
         PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
 
         upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY price"));
