@@ -20,3 +20,11 @@ any code of that thread, including an update of state that other partitions shar
 | Damaged files, also at the source of a copy | Not reproduced in 47 cases under load. A damaged block index recovers on a running and on a stopped node, and a source is told of its corrupt block |
 | A drain whose replacement dies | Not reproduced. The drained voter stays, also after a further kill and a full restart |
 | `cluster stop` without a pid file, and `wait-for-node` for a killed node | Not reproduced in two runs each |
+
+## Checks by the fixer of recovery, a model
+
+| Suspicion | Result |
+|---|---|
+| K262 with a worker whose checkpoint is older than the corrupt entry | No wrong answer in one run. The worker does not serve while its peer is down, and has every row once the peer has returned |
+| JRaft's `NullPointerException` on a repeated snapshot | Seen once, after a follower was paused for 100 s. It fails only the repeated call: the follower caught up and then formed a majority. Since [K65](bug-k65-workers-ahead-of-log.md), a paused follower is sent no snapshot, and the same run had no exception. JRaft still has the fault if a load outlasts the call's timeout of 10 s |
+| A failed `fsync` at the start, decoy salts, compression before encryption, and the failure of `RejoinGateTest` | Fixed earlier, as K98, K100, K103 and K168 |

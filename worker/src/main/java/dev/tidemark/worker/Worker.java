@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -29,7 +30,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,8 +69,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** The version of the last topology that the supervisors were reconciled with. No earlier one removes a replica. */
     private volatile long reconciledVersion;
 
-    /** Empty until the controller has answered. */
-    private volatile Map<Integer, Long> logTimestampsByNodeId = Map.of();
+    private final LogTimestamps logTimestamps = new LogTimestamps();
 
     private Worker(
             WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters, boolean isDirectoryVerified)
@@ -137,13 +136,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         availableTopology = available;
     }
 
-    /** Sets the last timestamp of every log replica. Each partition keeps a checkpoint from before each of them. One thread calls it. */
-    public void updateLogTimestamps(Map<Integer, Long> reportedTimestamps) {
-        Map<Integer, Long> timestamps = new HashMap<>(reportedTimestamps);
-        // A new leader reports 0 for a replica that has sent it no heartbeat.
-        timestamps.replaceAll(
-                (nodeId, timestamp) -> Math.max(timestamp, logTimestampsByNodeId.getOrDefault(nodeId, 0L)));
-        logTimestampsByNodeId = timestamps;
+    /** Notes where each log replica ends. Each partition keeps a checkpoint from before each end. */
+    public void updateLogTimestamps(Heartbeat.Response response) {
+        logTimestamps.recordReport(response.term(), response.lastTimestamp(), response.logTimestampsByNodeId());
     }
 
     public List<PartitionStatus> getPartitionStatuses() {
@@ -200,6 +195,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();
+                Map<Integer, Long> logTimestampsByNodeId =
+                        logTimestamps.getTimestampsFor(replica.getAppliedTimestamp());
                 if (!logTimestampsByNodeId.isEmpty()) {
                     replica.advanceRetainedCheckpoints(logTimestampsByNodeId);
                 }

@@ -199,7 +199,7 @@ final class NodeServer implements AutoCloseable {
                         worker.getUnidentifiedReplicas()::probeOrigin,
                         worker.getUnidentifiedReplicas()::moveToSubdirectory)) {
             worker.updateTopology(controller.getTopology());
-            worker.updateLogTimestamps(response.logTimestampsByNodeId());
+            worker.updateLogTimestamps(response);
             if (response.available()) {
                 worker.allowRemovals(controller.getTopology());
             }
