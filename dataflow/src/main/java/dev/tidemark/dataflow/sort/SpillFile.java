@@ -4,15 +4,19 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A temporary file of blocks. It is unlinked when it is opened, so it cannot outlive the process. Any thread may use it. */
 final class SpillFile implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
     private static final long MAX_FILE_BYTES = 32L << 30;
 
@@ -69,6 +73,11 @@ final class SpillFile implements AutoCloseable {
             throw createFailure(e);
         }
         if (buffer.hasRemaining() || computeChecksum(buffer.array()) != checksum) {
+            LOGGER.warn(
+                    "corrupt block of {} bytes at offset {} of the temporary file of a statement",
+                    length,
+                    offset,
+                    new IOException(buffer.hasRemaining() ? "unexpected end of file" : "checksum mismatch"));
             throw new SqlException(SqlState.DATA_CORRUPTED, "checksum mismatch in the temporary file of a statement");
         }
         return buffer.array();
@@ -81,6 +90,10 @@ final class SpillFile implements AutoCloseable {
     }
 
     private static SqlException createFailure(IOException cause) {
+        // A statement that ends early closes the file while its sorts still run.
+        if (!(cause instanceof ClosedChannelException)) {
+            LOGGER.warn("cannot use the temporary file of a statement", cause);
+        }
         return new SqlException(
                 SqlState.INSUFFICIENT_RESOURCES, "cannot use the temporary file of a statement: " + cause);
     }
