@@ -55,6 +55,9 @@ final class ViewReplanner {
     /** The types of the columns that a reading uses decide which of its expressions need a context. */
     private final Map<List<Expression>, List<StatementContext>> contextsByExpressions = new HashMap<>();
 
+    /** Whether one of {@link #reorderedCandidates} sorts by a time or a setting that the stored plan does not show. */
+    private boolean hasUnknownSortConstant;
+
     private @Nullable Binding closestBinding;
 
     /** The result of binding the text under {@code proposal}, with the numbers of its terms and subplans that differ from the stored ones. */
@@ -127,15 +130,24 @@ final class ViewReplanner {
             }
         }
         refineClosestBinding(names);
-        if (findClosestCandidate(proposals.isEmpty()) instanceof Candidate closest) {
+        Candidate closest = findClosestCandidate(proposals.isEmpty());
+        if (closest != null && (closest.isExact() || computesStoredRows(closest.view()))) {
             return closest;
         }
+        // Terms can rank a wrong reading as close as the one that computes the stored rows.
         SqlException refusal = candidates.isEmpty() && firstError != null ? firstError : createAmbiguityError();
         searchReorderedCandidate(names);
-        if (reorderedCandidates.isEmpty()) {
+        if (!reorderedCandidates.isEmpty()) {
+            return selectReorderedCandidate(names);
+        }
+        if (closest == null) {
             throw refusal;
         }
-        return selectReorderedCandidate(names);
+        return closest;
+    }
+
+    private boolean computesStoredRows(ViewDefinition view) {
+        return new UnorderedPlan(view.plan()).refinesOrderOf(storedRows);
     }
 
     /** The search is depth first among equally likely proposals. Otherwise the columns below one wrong name of a table could exhaust it. */
@@ -174,10 +186,11 @@ final class ViewReplanner {
         }
         alternatives.forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
         PlanTerms terms = new PlanTerms(first.view());
-        if (reorderedCandidates.stream()
-                .anyMatch(other -> terms.countSubplanDifferences(
-                                new PlanTerms(other.getValue().view()))
-                        > 0)) {
+        if (hasUnknownSortConstant
+                || reorderedCandidates.stream()
+                        .anyMatch(other -> terms.countSubplanDifferences(
+                                        new PlanTerms(other.getValue().view()))
+                                > 0)) {
             throw createAmbiguityError();
         }
         return first;
@@ -310,9 +323,8 @@ final class ViewReplanner {
                 if (binding.isCloserThan(bindingToImprove)) {
                     candidates.add(candidate);
                 }
-                // A sort key could hold a time or a setting that the stored plan does not show.
-                if (inference.yieldsStoredValues(creation)
-                        && new UnorderedPlan(view.plan()).refinesOrderOf(storedRows)) {
+                if (computesStoredRows(view)) {
+                    hasUnknownSortConstant |= !inference.yieldsStoredValues(creation);
                     reorderedCandidates.add(Map.entry(proposal, candidate));
                 }
             }

@@ -149,15 +149,30 @@ class ViewUpgradeTest {
 
     /** Release 0.2.0 stored the plan of such a text without its ORDER BY. */
     @ParameterizedTest
-    @ValueSource(strings = {"", " WHERE sold_at > '2027-01-01 12:00'"})
-    void addsASortAfterNamesWereExchanged(String filter) {
-        String definition = "SELECT price - cost AS margin FROM items" + filter;
+    @ValueSource(
+            strings = {
+                "SELECT price - cost AS margin FROM items",
+                "SELECT price FROM items WHERE sold_at > '2027-01-01 12:00'",
+                "SELECT x.id, y.owner_id FROM items x JOIN items y ON x.price = y.cost"
+            })
+    void addsASortAfterNamesWereExchanged(String definition) {
         PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
 
-        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY price"));
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY 1"));
 
-        PlannerFixture expected = createViews(definition + " ORDER BY price").applyDdl(EXCHANGE_OF_NAMES);
+        PlannerFixture expected = createViews(definition + " ORDER BY 1").applyDdl(EXCHANGE_OF_NAMES);
         assertThat(fixture.explainStatement("TABLE plain")).isEqualTo(expected.explainStatement("TABLE plain"));
+    }
+
+    @Test
+    void sortsByNoOtherColumnIfTheTimeZoneOfASortKeyIsUnknown() {
+        String definition = "SELECT id FROM scans";
+        PlannerFixture fixture =
+                createViews("CREATE TABLE scans (id int PRIMARY KEY, due date, scanned timestamptz);", definition);
+
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY scanned > '2027-01-01 12:00'"));
+
+        assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
     }
 
     /** Expected to fail (K96): nothing stored tells which column had the name {@code cost}. The outer assertion requires a refusal. */
