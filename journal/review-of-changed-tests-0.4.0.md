@@ -56,4 +56,35 @@ By the reviewer of changed tests, a model that wrote none of these changes. It c
 | Removed expected failures | K18, K33, K82, K94, K130, K131, K148, K179, K193 and K264 each have an ordinary test of the same case. That of K58 is back unchanged, because its fix was reverted. |
 | Planted bugs | `outcome-id-leak` no longer applied, which aborted `bin/plant-bugs`; it is repaired. All patches apply, and the six changed ones are detected. The others were not run. |
 
-The reviewer wrote the two repairs (f3d08435), and nobody else has reviewed them.
+The reviewer wrote the two repairs (f3d08435).
+
+## Fourth review
+
+By another reviewer of changed tests, a model that wrote none of these changes. It covers f3d08435, and c5aabf5d to 3e655904.
+No change hides a failure of the product. Four tests were relaxed [after failures on saturated processors](intermittent-tests-0.4.0.md), and two more for their short timeouts.
+
+| Check | Verdict |
+|---|---|
+| f3d08435: `DataflowCostTest`, `outcome-id-leak.patch` | Accepted. It adds a test, and changes only a context line of the patch. |
+| History checker (`HistorySession`) | Stricter: a leaked 57014 is a violation again. |
+| `SingleNodeFixture` | **Was weaker**: the success of a statement that ran again alone satisfied "a concurrent statement succeeds". Repaired: the repetition now shows only that the node survived. The documented 57P03 stays accepted. |
+| `OpenCursorTest` | **Was weaker**: it accepted any error of its SET. Repaired: only 57014. |
+| `CatalogChangeTest` | Its control follows a changed behavior, the cost of [K301](bug-k301-subscription-resumed-before-new-definition.md), but the old statement was no longer checked. Repaired: it must get 72000. |
+| `TruncatedRunTest`, formerly `KnownStorageIssuesTest` | Stricter, because it could not fail before. It lost its 5 s statement timeout, which no promise requires, and its class timeout, which is restored. |
+| `LogCluster` | **Weaker, with need**: `commitEntries` accepts two elections that no fault caused, which Raft allows. It still fails on a refusal without an election, and now also if the next leader lacks an acknowledged entry. It would no longer show rare needless elections. `awaitConvergence` is stricter. |
+| `BacklogRecoveryTest` | The assertions and sizes are the same. The truncation scenario starts again only if another replica leads; each attempt must converge, and one of three must install the snapshot. |
+| `MemoryBoundsTest` | **A limit was relaxed**: 60 s for each of 200 rounds, instead of for all. Accepted, because the test checks the node's survival and not its speed, and the workload is the same. |
+| `InterruptTest` | As strict: the transcripts are the same, and it repeats a statement only if its 50 ms have passed. Its new test repeats only a timeout that precedes the timeout's removal. |
+| `CommitScenarioTest` | Stricter: the former expected failure, with 3 ms, must now pass. The one with 1 ms shows that K111 is open. |
+| `CheckpointRollbackTest` | Follows the fix of K65. One dropped table must now be restored, and 65 get the old refusal. |
+| `ReplicaBehaviorTest` | Follows a recorded cost of that fix: DROP frees files only after the history retention. The assertions are the same. |
+| `UpgradedDefinitionsTest`, `ContendedWriteProgressTest`, `KnownMemoryIssuesTest` | Stricter: the expected failures of K96, K58 and K235 (now in `SkippedConflictsTest`) check exact results. K58 keeps its four writers, without the 15 s timeout that ended its expected failure. |
+| `SpilledOrdinalsTest`, `DataDirectoryTest`, `SessionActivityTest` | Stricter. |
+| `KeyCodecTest` | It gains a seed, like the other properties. No failure of it is recorded. |
+| `BackPressureTest`, `BatchBoundaryTest`, `CapacityPoolTest`, `ClusterControllerTest`, `CopyReaderTest`, `ForceRejoinTest`, `LargeJoinKeyTest`, `LiveTransactionPropertyTest`, `MemoryPoolTest`, `PooledRequestIdTest`, `RaftLogTest`, `RejoinGateTest`, `ReplicaModelTest`, `RestoreTest`, `ResubmissionTest`, `RunDamageTest`, `ViewUpgradeTest`, `WritesBeforeDdlTest`, `check_asyncpg.py` | They gain tests. The existing ones keep their assertions, seeds and workloads. |
+| `FakeCoordinator`, `PostgresServer`, `ReplicaRemovalTest`, `SequencerFixture`, `SimulatedClient`, `SimulatedController`, `SimulatedGateway`, `TestCluster`, `TestReplica`, `rule-7-checkpointed-stages.patch` | As strict: new signatures, helpers, a port and a context line. |
+
+All planted bugs apply; none was run. Each known issue of the README has a journal file and an expected failure, which shows one of the row's cases.
+
+Two new tests could fail on a slow machine, although neither was seen to. `RestoreTest` waited for a horizon that covered its write only if that
+committed within 1 s. `MemoryBoundsTest` read the released memory once after COMMIT, and now waits for it. Nobody else has reviewed these repairs.

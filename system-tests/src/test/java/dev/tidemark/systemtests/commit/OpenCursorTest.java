@@ -53,10 +53,12 @@ class OpenCursorTest extends ThreeNodeFixture {
                         "DECLARE export CURSOR WITH HOLD FOR SELECT generate_series(1, 200000)",
                         "BEGIN");
                 String setTimeout = "SET LOCAL statement_timeout = " + timeoutMillis;
-                Throwable timeout = catchThrowable(() -> {
-                    executeAll(session, setTimeout);
-                    listRows(session, "FETCH ALL FROM export");
-                });
+                Throwable timeout = catchThrowable(() -> executeAll(session, setTimeout));
+                if (timeout == null) {
+                    timeout = catchThrowable(() -> listRows(session, "FETCH ALL FROM export"));
+                } else {
+                    assertThat(((SQLException) timeout).getSQLState()).isEqualTo("57014");
+                }
                 // On a busy machine the timeout can also end this statement.
                 while (catchThrowable(() -> executeAll(session, "ROLLBACK")) instanceof SQLException failure) {
                     assertThat(failure.getSQLState()).isEqualTo("57014");

@@ -144,7 +144,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
         assertThat(readUsedMemoryBytes()).isGreaterThan(18_000_000);
         executeAll(connection, "COMMIT");
-        assertThat(readUsedMemoryBytes()).isLessThan(5_000_000);
+        await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
     }
 
     /** Each result is read completely when its cursor is declared, and together they exceed the pool. */

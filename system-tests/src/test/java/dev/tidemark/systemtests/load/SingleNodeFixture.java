@@ -92,7 +92,10 @@ abstract class SingleNodeFixture {
         }
     }
 
-    /** Returns the outcomes, and fails if the node has stopped. A statement whose reads timed out behind the others runs again alone. */
+    /**
+     * Returns the outcomes of the concurrent executions, and fails if the node has stopped. A statement whose reads timed out behind the
+     * others runs again alone for that check.
+     */
     List<String> executeConcurrently(int sessionCount, String sql) throws Exception {
         List<Callable<String>> statements = openConnections(sessionCount).stream()
                 .<Callable<String>>map(session -> () -> executeForOutcome(session, sql))
@@ -100,11 +103,10 @@ abstract class SingleNodeFixture {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<String> outcomes = threads.invokeAll(statements).stream()
                     .map(Future::resultNow)
-                    .map(outcome ->
-                            outcome.matches(READ_TIMEOUT_PATTERN) ? executeForOutcome(connection, sql) : outcome)
                     .toList();
             for (String outcome : outcomes) {
-                assertNodeSurvived(outcome);
+                assertNodeSurvived(
+                        outcome.matches(READ_TIMEOUT_PATTERN) ? executeForOutcome(connection, sql) : outcome);
             }
             return outcomes;
         }

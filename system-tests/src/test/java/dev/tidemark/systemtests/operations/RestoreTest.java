@@ -203,8 +203,8 @@ class RestoreTest {
             String id = "timed:" + System.currentTimeMillis() + ":payment";
             String outcome = " FROM tidemark.outcome('" + id + "')";
             assertThat(queryText(target, "SELECT status" + outcome)).isEqualTo("not_committed");
-            long laterMicros = (System.currentTimeMillis() + 1_000) * 1_000;
             executeOnCluster(source, formatPayment(id));
+            long laterMicros = (System.currentTimeMillis() + 1_000) * 1_000;
             source.runBackupCommand("create", directory.resolve("timed")).getSuccessfulOutput();
             try (WireClient client = WireClient.connect(target.getSqlPort(1))) {
                 TestCluster.waitUntil(

@@ -19,7 +19,9 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TruncatedRunTest {
     private static final int NODE_COUNT = 3;
     private static final int ROW_COUNT = 1_000;

@@ -223,6 +223,7 @@ class CatalogChangeTest extends ThreeNodeFixture {
         String range = " AS OF " + earlierTimestamp + " UP TO " + readLatestTimestamp(session);
         assertFails("SUBSCRIBE (" + query + ") WITH (snapshot false)" + range, "72000");
         assertThat(listRows(session, "SUBSCRIBE (" + query + ")" + range)).hasSameSizeAs(listRows(session, query));
+        assertFails("SUBSCRIBE racks WITH (snapshot false)" + range, "72000");
         assertThat(listRows(session, "SUBSCRIBE (SELECT id, depth FROM racks) WITH (snapshot false)" + range))
                 .isEmpty();
     }

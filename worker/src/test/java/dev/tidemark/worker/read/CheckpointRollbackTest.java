@@ -189,7 +189,7 @@ class CheckpointRollbackTest {
         }
     }
 
-    /** Expected to fail: without a retained checkpoint this is a known issue, and the outer assertion passes only while it is open. */
+    /** Expected to fail: without a retained checkpoint this is K65, and the outer assertion passes only while it is open. */
     @Test
     void returnsToATimestampBeforeItsHistoryIsExpectedToFail() throws IOException {
         TestLog log = new TestLog(1);
