@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryProtocol {
     private final Planner planner;
     private final SessionResources resources;
+    private final TransactionMachine machine;
     private final MessageReader reader;
     private final MessageWriter writer;
     private final AccessControl access;
@@ -48,6 +49,7 @@ final class QueryProtocol {
             StatementStore store) {
         this.planner = services.planCache().getPlanner();
         this.resources = resources;
+        this.machine = machine;
         this.reader = reader;
         this.writer = resources.writer();
         this.access = access;
@@ -170,9 +172,7 @@ final class QueryProtocol {
     private void restartTimerAfterExecution() {
         if (isTimerOfExecutedStatement) {
             isTimerOfExecutedStatement = false;
-            resources
-                    .activity()
-                    .startNextStatementTimer(resources.settings().getValues().statementTimeoutMillis());
+            resources.activity().startNextStatementTimer(machine.getStatementTimeoutMillis());
         }
     }
 

@@ -137,7 +137,7 @@ final class Session implements AutoCloseable {
         machine.commitReadDependentWrites();
         activity.stopTimer();
         FrontendMessage message = readUntimedMessage();
-        activity.startStatementTimer(settings.getValues().statementTimeoutMillis());
+        activity.startStatementTimer(machine.getStatementTimeoutMillis());
         return message;
     }
 
@@ -155,7 +155,7 @@ final class Session implements AutoCloseable {
         if (isReadUntimed) {
             isReadUntimed = false;
             if (inPipeline) {
-                activity.startStatementTimer(settings.getValues().statementTimeoutMillis());
+                activity.startStatementTimer(machine.getStatementTimeoutMillis());
             } else {
                 beginPipeline();
             }
@@ -165,7 +165,7 @@ final class Session implements AutoCloseable {
 
     private void beginPipeline() {
         inPipeline = true;
-        activity.beginPipeline(settings.getValues().statementTimeoutMillis());
+        activity.beginPipeline(machine.getStatementTimeoutMillis());
     }
 
     private void handleMessage(FrontendMessage message) {

@@ -87,7 +87,7 @@ final class StatementExecutor {
             resources.activity().getCancellation().throwIfCancelled();
         }
         preparer.checkAllowed(portal.getPlan().parsed());
-        resources.activity().startStatementTimer(settings.getValues().statementTimeoutMillis());
+        resources.activity().startStatementTimer(machine.getStatementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
             if (affectsBoundQueries(portal.getPlan())) {
                 startBoundQueries(portal);

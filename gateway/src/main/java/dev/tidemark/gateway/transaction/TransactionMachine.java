@@ -135,6 +135,11 @@ public final class TransactionMachine {
                 || kind == StatementKind.DDL);
     }
 
+    /** A failed block only accepts a rollback, which must not fail by a timeout that it is about to undo. */
+    public long getStatementTimeoutMillis() {
+        return isFailed() ? 0 : settings.getValues().statementTimeoutMillis();
+    }
+
     /** Returns whether a locking clause takes effect. Otherwise its transaction ends before the client can act on its rows. */
     public boolean takesLocks() {
         return state != State.SPLIT;

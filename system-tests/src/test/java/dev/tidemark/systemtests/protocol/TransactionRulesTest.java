@@ -39,6 +39,15 @@ class TransactionRulesTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=1");
     }
 
+    /** The empty statements make parsing take longer than the timeout. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK TO a", "ROLLBACK", "COMMIT"})
+    void timeoutOfAFailedSavepointDoesNotFailTheRollback(String command) {
+        assertThat(client.runQuery("BEGIN; SAVEPOINT a; SET LOCAL statement_timeout = 1; SELECT 1 / id FROM t"))
+                .endsWith("Z(E)");
+        assertThat(client.runQuery(";".repeat(300_000) + command)).startsWith("C(ROLLBACK) Z(");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void commitsEarlierBlindWriteWithReadDependentWrite(boolean flushAfterBlindWrite) {
