@@ -46,6 +46,10 @@ The commit is validated as before, so no result depends on a lease.
 1.1 to 3.6 s. For 3 million rows it was 70 s and 14 s. In the tester's three cases, on one node, the writes of an unrelated table took up to 0.28 s beside 1,300 waiting
 writers, which waited for up to 7 s, and the other two delayed writers by 0.5 s, as without leases. A paused or killed holder delayed them by under 2 s more.
 
+**Self joins.** The independent tester of this fix, a model, showed that the candidates were all changed rows of a joined table, including those that only the
+sweep's own scan read. Updates of random swept rows thus prevented the lease, and other busy rows were leased in vain. `FanOutMeter` now counts per join key, and selects
+the candidates by those keys and by the filters of the input's scans. A lease also needs three quarters of the matches to be of keys that had a fan-out before.
+
 **What remains.** A sweep still gets 40001 if inserts, or updates of ever new rows, keep changing an aggregate that it stores. Holding those back would be a table lock.
 So does CREATE TABLE AS, and a sweep whose catch-up takes over 30 s. An insert that is rarer than the catch-ups can still make a lease useless, at most twice.
 

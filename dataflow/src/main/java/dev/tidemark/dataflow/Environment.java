@@ -31,8 +31,8 @@ public interface Environment {
         return allocateSequenceValue(sequenceId);
     }
 
-    /** Notes that in this catch-up a few retracted rows of {@code joinInput} had {@code matchCount} matches, which were all joined again. */
-    default void reportFanOut(Plan joinInput, long matchCount) {}
+    /** Receives the fan-out of a join input at the end of a catch-up of a write. */
+    default void reportFanOut(FanOut fanOut) {}
 
     default DataflowLimits getLimits() {
         return DataflowLimits.DEFAULT;

@@ -5,12 +5,12 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.FanOut;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +112,8 @@ final class StatementInputs {
         }
 
         @Override
-        public void reportFanOut(Plan joinInput, long matchCount) {
-            host.reportFanOut(joinInput, matchCount);
+        public void reportFanOut(FanOut fanOut) {
+            host.reportFanOut(fanOut);
         }
 
         @Override

@@ -4,11 +4,11 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.FanOut;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public interface TransactionHost {
     SqlError validateStage(long timestamp);
 
     /** As {@link dev.tidemark.dataflow.Environment#reportFanOut}. */
-    default void reportFanOut(Plan joinInput, long matchCount) {}
+    default void reportFanOut(FanOut fanOut) {}
 
     long allocateSequenceValue(int sequenceId);
 

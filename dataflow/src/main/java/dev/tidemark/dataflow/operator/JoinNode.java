@@ -22,6 +22,7 @@ record JoinNode(
         JoinInput right,
         boolean opensRightEarly,
         boolean rightConstant,
+        boolean isWrite,
         Supplier<@Nullable JoinThresholds> leftThresholds,
         Supplier<@Nullable JoinThresholds> rightThresholds)
         implements Node {

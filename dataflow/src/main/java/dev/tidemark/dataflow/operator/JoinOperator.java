@@ -17,13 +17,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +51,8 @@ final class JoinOperator implements Operator {
     private final Operator left;
     private final JoinRightState right;
     private final SpilledMatches spilledMatches;
-    private final FanOutMeter leftFanOut = new FanOutMeter();
-    private final FanOutMeter rightFanOut = new FanOutMeter();
+    private final FanOutMeter leftFanOut;
+    private final FanOutMeter rightFanOut;
 
     /** The left rows, or null if they are looked up or never needed. */
     private @Nullable RowIndex leftRows;
@@ -74,6 +72,8 @@ final class JoinOperator implements Operator {
         this.left = node.left().start(execution);
         this.right = new JoinRightState(node.right(), matcher, execution, this::indexRightRow);
         this.spilledMatches = new SpilledMatches(matcher, execution);
+        this.leftFanOut = new FanOutMeter(node.isWrite());
+        this.rightFanOut = new FanOutMeter(node.isWrite());
         if (execution.isLive() && !node.rightConstant()) {
             leftRows = new RowIndex(matcher.getLeftKeys(), RowIndex.Storage.ENCODED, execution);
         }
@@ -109,8 +109,8 @@ final class JoinOperator implements Operator {
                 Cursors.flatten(slices::pollOutput, slices::close),
                 Cursors.defer(leftChanges, () -> joinLeftChanges(Cursors.iterateUpdates(leftChanges), timestamp))));
         return Cursors.withCloseAction(output, () -> {
-            leftFanOut.finishCatchUp(node.plan().left(), execution.getEnvironment());
-            rightFanOut.finishCatchUp(node.plan().right(), execution.getEnvironment());
+            leftFanOut.finishCatchUp(node.plan().left(), matcher.getLeftKeys(), execution.getEnvironment());
+            rightFanOut.finishCatchUp(node.plan().right(), matcher.getRightKeys(), execution.getEnvironment());
         });
     }
 
@@ -197,9 +197,9 @@ final class JoinOperator implements Operator {
                     () -> batches.hasNext() ? openRightRows(batches.next(), samples, timestamp) : null, () -> {});
         });
         return execution.mapUpdates(affectedRows, (match, output) -> {
-            for (Update change : Objects.requireNonNull(
-                    changesByKey.get(matcher.getRightKeys().encodeKey(match.row())))) {
-                leftFanOut.countMatches(change.diff() < 0 ? 1 : 0);
+            Bytes key = matcher.getRightKeys().encodeKey(match.row());
+            for (Update change : Objects.requireNonNull(changesByKey.get(key))) {
+                leftFanOut.countMatches(key, change.diff() < 0 ? 1 : 0);
                 matcher.joinPair(change, match, execution.getContext(), output);
             }
         });
@@ -232,7 +232,7 @@ final class JoinOperator implements Operator {
 
     private void keepLeftRow(Bytes key, Update update) {
         if (update.diff() < 0) {
-            leftFanOut.countRetraction();
+            leftFanOut.countRetraction(key);
         }
         if (leftOperands != null) {
             leftOperands.applyUpdate(key, update);
@@ -307,7 +307,7 @@ final class JoinOperator implements Operator {
             Iterator<Update> candidates = key == null
                     ? Collections.emptyIterator()
                     : Iterators.transform(spilledMatches.iterateCandidates(update.row(), key, matches), candidate -> {
-                        leftFanOut.countMatches(update.diff() < 0 ? 1 : 0);
+                        leftFanOut.countMatches(key, update.diff() < 0 ? 1 : 0);
                         return candidate;
                     });
             return matcher.iterateOutput(update, key, matches, candidates, execution.getContext());
@@ -319,7 +319,8 @@ final class JoinOperator implements Operator {
             if (key != null) {
                 keepLeftRow(key, update);
                 if (update.diff() < 0 && !matches.isSpilled()) {
-                    leftFanOut.countMatches(matches.getBucket(key).getEntries().size());
+                    leftFanOut.countMatches(
+                            key, matches.getBucket(key).getEntries().size());
                 }
             }
             return key;
@@ -389,7 +390,7 @@ final class JoinOperator implements Operator {
     }
 
     /** Changes of the right input, with one sample row for each key. */
-    private record Slice(RowIndex changes, Map<Bytes, Row> samples, Set<Bytes> retractedKeys) {}
+    private record Slice(RowIndex changes, Map<Bytes, Row> samples) {}
 
     /**
      * Splits the right changes, which are sorted by key, into slices and joins each with the old left rows. All changes of
@@ -448,7 +449,7 @@ final class JoinOperator implements Operator {
             StatementContext context = execution.getContext();
             return execution.mapUpdates(
                     hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice), (update, rows) -> {
-                        if (countLeftRow(update, slice) instanceof Bytes key) {
+                        if (countLeftRow(update) instanceof Bytes key) {
                             long matchChange = matcher.joinPairs(update, key, slice.changes(), context, rows);
                             matcher.addExistenceChange(
                                     update, key, matchChange, current, spilledMatches, context, rows);
@@ -464,7 +465,7 @@ final class JoinOperator implements Operator {
             Iterator<Update> output =
                     Iterators.concat(Iterators.transform(Cursors.iterateUpdates(oldLeftRows), update -> {
                         execution.getEnvironment().getCancellation().throwIfCancelled();
-                        if (!(countLeftRow(update, slice) instanceof Bytes key)) {
+                        if (!(countLeftRow(update) instanceof Bytes key)) {
                             return Collections.<Update>emptyIterator();
                         }
                         return matcher.iteratePairs(
@@ -481,16 +482,16 @@ final class JoinOperator implements Operator {
             });
         }
 
-        /** Counts {@code update} as a match of the retractions of {@code slice}, if its key has any, and returns that key. */
-        private @Nullable Bytes countLeftRow(Update update, Slice slice) {
+        /** Counts {@code update} as a match of the right retractions of its key, and returns that key. */
+        private @Nullable Bytes countLeftRow(Update update) {
             Bytes key = matcher.encodeLeftKey(update.row());
-            rightFanOut.countMatches(slice.retractedKeys().contains(key) ? 1 : 0);
+            rightFanOut.countMatches(key, 1);
             return key;
         }
 
         private Slice readSlice() {
             spilledMatches.clearCache();
-            Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>(), new HashSet<>());
+            Slice slice = new Slice(matcher.createRightIndex(execution), new LinkedHashMap<>());
             int sliceSize = Math.min(MAX_SLICE_SIZE, execution.getLimits().maxJoinKeyCount());
             for (int changeCount = 0; changes.hasNext(); changeCount++) {
                 Bytes key = matcher.getRightKeys().encodeKey(changes.peek().row());
@@ -504,8 +505,8 @@ final class JoinOperator implements Operator {
                     slice.samples().putIfAbsent(key, update.row());
                     right.applyChange(key, update);
                     indexRightRow(update);
-                    if (update.diff() < 0 && slice.retractedKeys().add(key)) {
-                        rightFanOut.countRetraction();
+                    if (update.diff() < 0) {
+                        rightFanOut.countRetraction(key);
                     }
                 }
             }

@@ -146,6 +146,7 @@ final class NodeCompiler {
                 right,
                 join.opensRightEarly(),
                 join.rightConstant(),
+                isWrite,
                 leftThresholds,
                 rightThresholds);
     }

@@ -98,7 +98,9 @@ final class JoinedRowLease implements AutoCloseable {
             releaseRows();
         } else if (renewal != null) {
             renewal.request().set(createRequest());
-        } else if (!changedKeys.isEmpty() && catchUpNanos <= MAX_CATCH_UP_NANOS) {
+        } else if (!changedKeys.isEmpty()
+                && MIN_REDUCTION_FACTOR * fanOut.getNewKeyMatchCount() <= fanOut.getMatchCount()
+                && catchUpNanos <= MAX_CATCH_UP_NANOS) {
             acquireRows(Math.min(MAX_DURATION_NANOS, CATCH_UP_FACTOR * catchUpNanos + COMMIT_TIMEOUT_NANOS));
             return true;
         }
@@ -117,7 +119,9 @@ final class JoinedRowLease implements AutoCloseable {
                 List<Integer> primaryKey = live.getCatalog().getTable(tableId).primaryKey();
                 Cursors.openAll(batch, spec -> state.getSource().readChanges(spec, live.getTimestamp(), timestamp))
                         .drain(update -> {
-                            if (keyBytes <= MAX_KEY_BYTES && (update.diff() < 0 || fanOut.isAggregated(tableId))) {
+                            if (keyBytes <= MAX_KEY_BYTES
+                                    && (update.diff() < 0 || fanOut.isAggregated(tableId))
+                                    && fanOut.selectsRow(tableId, update.row())) {
                                 addKey(
                                         new RowKey(tableId, KeyCodec.encodeColumns(update.row(), primaryKey)),
                                         changedKeys);

@@ -20,6 +20,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.FanOut;
 import dev.tidemark.dataflow.sort.SpillQueue;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
@@ -27,7 +28,6 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -256,11 +256,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
-    public void reportFanOut(Plan joinInput, long matchCount) {
+    public void reportFanOut(FanOut input) {
         if (fanOut == null) {
             fanOut = new JoinFanOut();
         }
-        fanOut.addInput(joinInput, matchCount, live.getCatalog());
+        fanOut.addInput(input, live.getCatalog());
     }
 
     /** Returns null unless the last catch-up has joined more unchanged rows again than it has read updates. */

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +70,34 @@ class JoinedRowLeaseTest {
         assertThat(sweep.join().error()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE accounts a SET balance = p.balance FROM accounts p WHERE p.id = a.branch",
+                "UPDATE accounts SET balance = (SELECT balance FROM accounts WHERE id = 1)"
+            })
+    void selfJoinLeasesOnlyTheJoinedRow(String sql) {
+        createCluster(3);
+        runClient(
+                "children",
+                client ->
+                        client.executeWrite("INSERT INTO accounts SELECT n, 1, 0 FROM generate_series(3, 2000) AS n"));
+        startIncrements(_ -> {});
+        // No reservation outlasts the delay of these workers, so the updates of children stop at the lease.
+        AtomicInteger childId = new AtomicInteger(2);
+        for (int index = 0; index < 4; index++) {
+            startWriter(
+                    "child" + index,
+                    () -> INCREMENT + (cluster.getLeasedKeys().isEmpty() ? childId.incrementAndGet() : -1),
+                    _ -> {});
+        }
+
+        runClient("sweeper", client -> sweep.complete(client.executeWrite(sql)));
+
+        assertThat(sweep.join().error()).isNull();
+        assertThat(cluster.getLeasedKeys()).containsExactly(KeyCodec.encode(1L));
+    }
+
     @Test
     void sweepOfAnAggregateThatInsertsChangeTakesNoLease() {
         createCluster(3);
@@ -105,10 +136,14 @@ class JoinedRowLeaseTest {
     }
 
     private void startWriter(String name, String sql, Consumer<CommitReport> listener) {
+        startWriter(name, () -> sql, listener);
+    }
+
+    private void startWriter(String name, Supplier<String> statements, Consumer<CommitReport> listener) {
         startClient(name, client -> {
             while (!sweep.isDone()) {
                 platform.sleep(platform.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(500)), new Cancellation());
-                CommitReport report = client.executeWrite(sql);
+                CommitReport report = client.executeWrite(statements.get());
                 assertThat(report.error()).isNull();
                 listener.accept(report);
             }

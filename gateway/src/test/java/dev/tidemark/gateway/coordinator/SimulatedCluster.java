@@ -17,6 +17,7 @@ import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -30,6 +31,7 @@ import dev.tidemark.transport.TransportException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -59,6 +61,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private Sequencer sequencer;
     private double faultProbability;
     private long workerDelayNanos;
+    private final Set<Bytes> leasedKeys = new HashSet<>();
     private long wallOffsetMicros = 1_000_000_000;
     private long tickCount;
     private boolean wallClockFrozen;
@@ -85,6 +88,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     void setFaultProbability(double probability) {
         faultProbability = probability;
+    }
+
+    /** Returns the keys of all leases so far. */
+    Set<Bytes> getLeasedKeys() {
+        return leasedKeys;
     }
 
     /** Makes every later call to a worker take {@code delayNanos} longer. */
@@ -245,6 +253,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         }
         if (request instanceof CommitRequest commit) {
             commitListener.accept(commit);
+        }
+        if (request instanceof SequencerRequest.LeaseRows lease) {
+            lease.keysByTableId().values().forEach(leasedKeys::addAll);
         }
         sequencer.submitRequest(request, recipient);
         appendBatches();
