@@ -60,7 +60,7 @@ The reviewer wrote the two repairs (f3d08435).
 
 ## Fourth review
 
-By another reviewer of changed tests, a model that wrote none of these changes. It covers f3d08435, and c5aabf5d to 3e655904.
+By another reviewer of changed tests, a model that wrote none of these changes. It covers f3d08435, and c5aabf5d to 36809eb7.
 No change hides a failure of the product. Four tests were relaxed [after failures on saturated processors](intermittent-tests-0.4.0.md), and two more for their short timeouts.
 
 | Check | Verdict |
@@ -87,4 +87,7 @@ No change hides a failure of the product. Four tests were relaxed [after failure
 All planted bugs apply; none was run. Each known issue of the README has a journal file and an expected failure, which shows one of the row's cases.
 
 Two new tests could fail on a slow machine, although neither was seen to. `RestoreTest` waited for a horizon that covered its write only if that
-committed within 1 s. `MemoryBoundsTest` read the released memory once after COMMIT, and now waits for it. Nobody else has reviewed these repairs.
+committed within 1 s. `MemoryBoundsTest` read the released memory once after COMMIT, and now waits for it.
+The new property of `ReplicaModelTest` drew another history in each run despite its seed, because its page counts depend on background index builds.
+Its pages now have their own generator. The older properties of that class still vary in this way; they are unchanged, because that would alter their workloads.
+Nobody else has reviewed these repairs.

@@ -185,14 +185,16 @@ class ReplicaModelTest {
     private List<WorkerProtocol.Rows> readPages(
             ReadSpec spec, Long afterTimestamp, long timestamp, boolean withTimestamps) {
         List<WorkerProtocol.Rows> pages = new ArrayList<>();
+        // The page count depends on background index builds. With a second generator it does not alter the history.
+        Random pageRandom = losesIndexes ? new Random(random.nextLong()) : random;
         do {
             Bytes token = pages.isEmpty()
                     ? Bytes.EMPTY
                     : pages.getLast().unfinished().getFirst().token();
-            if (losesIndexes && random.nextBoolean()) {
+            if (losesIndexes && pageRandom.nextBoolean()) {
                 token = replaceIndexId(token);
             }
-            int choice = random.nextInt(2);
+            int choice = pageRandom.nextInt(2);
             try {
                 pages.add(replicas.get(choice).readPage(spec, token, afterTimestamp, timestamp, withTimestamps));
             } catch (SqlException refusal) {
