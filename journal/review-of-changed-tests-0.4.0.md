@@ -60,7 +60,7 @@ The reviewer wrote the two repairs (f3d08435).
 
 ## Fourth review
 
-By another reviewer of changed tests, a model that wrote none of these changes. It covers f3d08435, and c5aabf5d to 36809eb7.
+By another reviewer of changed tests, a model that wrote none of these changes. It covers f3d08435, and c5aabf5d to 482a7284.
 No change hides a failure of the product. Four tests were relaxed [after failures on saturated processors](intermittent-tests-0.4.0.md), and two more for their short timeouts.
 
 | Check | Verdict |
@@ -81,8 +81,8 @@ No change hides a failure of the product. Four tests were relaxed [after failure
 | `UpgradedDefinitionsTest`, `ContendedWriteProgressTest`, `KnownMemoryIssuesTest` | Stricter: the expected failures of K96, K58 and K235 (now in `SkippedConflictsTest`) check exact results. K58 keeps its four writers, without the 15 s timeout that ended its expected failure. |
 | `SpilledOrdinalsTest`, `DataDirectoryTest`, `SessionActivityTest` | Stricter. |
 | `KeyCodecTest` | It gains a seed, like the other properties. No failure of it is recorded. |
-| `BackPressureTest`, `BatchBoundaryTest`, `CapacityPoolTest`, `ClusterControllerTest`, `CopyReaderTest`, `ForceRejoinTest`, `LargeJoinKeyTest`, `LiveTransactionPropertyTest`, `MemoryPoolTest`, `PooledRequestIdTest`, `RaftLogTest`, `RejoinGateTest`, `ReplicaModelTest`, `RestoreTest`, `ResubmissionTest`, `RunDamageTest`, `ViewUpgradeTest`, `WritesBeforeDdlTest`, `check_asyncpg.py` | They gain tests. The existing ones keep their assertions, seeds and workloads. |
-| `FakeCoordinator`, `PostgresServer`, `ReplicaRemovalTest`, `SequencerFixture`, `SimulatedClient`, `SimulatedController`, `SimulatedGateway`, `TestCluster`, `TestReplica`, `rule-7-checkpointed-stages.patch` | As strict: new signatures, helpers, a port and a context line. |
+| `BackPressureTest`, `BatchBoundaryTest`, `CapacityPoolTest`, `ClusterControllerTest`, `CopyReaderTest`, `ForceRejoinTest`, `JoinedRowLeaseTest`, `LargeJoinKeyTest`, `LiveTransactionPropertyTest`, `MemoryPoolTest`, `PooledRequestIdTest`, `RaftLogTest`, `RejoinGateTest`, `ReplicaModelTest`, `RestoreTest`, `ResubmissionTest`, `RunDamageTest`, `TransactionRulesTest`, `ViewUpgradeTest`, `WritesBeforeDdlTest`, `check_asyncpg.py` | They gain tests. The existing ones keep their assertions, seeds and workloads. |
+| `FakeCoordinator`, `PostgresServer`, `ReplicaRemovalTest`, `SequencerFixture`, `SimulatedClient`, `SimulatedCluster`, `SimulatedController`, `SimulatedGateway`, `TestCluster`, `TestReplica`, `rule-7-checkpointed-stages.patch` | As strict: new signatures, helpers, a port and a context line. |
 
 All planted bugs apply; none was run. Each known issue of the README has a journal file and an expected failure, which shows one of the row's cases.
 
