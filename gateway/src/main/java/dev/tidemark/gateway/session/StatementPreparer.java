@@ -281,7 +281,11 @@ final class StatementPreparer {
                     failure = latestFailure;
                 }
             }
-            machine.recordPlanningError(failure.getError(), planner, text);
+            machine.recordPlanningError(
+                    failure.getError(),
+                    planner,
+                    text,
+                    PlanningMemory.estimate(text).parseTreeBytes());
             throw failure;
         }
     }

@@ -96,19 +96,19 @@ final class OpenTransaction {
         transaction.expectDdl();
     }
 
-    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text) {
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
         transaction.recordPlanningError(error, planner, getCancellation());
-        countRetainedText(planner, text);
+        countRetainedText(planner, text, parseTreeBytes);
     }
 
     /** Counts a long {@code text} if the coordinator keeps its statement. All executions of a prepared statement share one. */
-    private void countRetainedText(Function<Catalog, ?> planner, String text) {
+    private void countRetainedText(Function<Catalog, ?> planner, String text, long parseTreeBytes) {
         if (text.length() > MAX_UNCOUNTED_TEXT_LENGTH && transaction.retainsStatement(planner)) {
             if (countedTexts == null) {
                 countedTexts = Sets.newIdentityHashSet();
             }
             if (countedTexts.add(text)) {
-                addBufferedBytes(text.length());
+                addBufferedBytes(text.length() + parseTreeBytes);
             }
         }
     }
@@ -147,7 +147,7 @@ final class OpenTransaction {
         try {
             return runPlannedRead(statement.planner(), () -> startQuery(statement));
         } finally {
-            countRetainedText(statement.planner(), statement.digest().getText());
+            countRetainedText(statement.planner(), statement.digest().getText(), 0);
         }
     }
 

@@ -346,8 +346,8 @@ final class StatementRunner {
         getTransaction().expectDdl();
     }
 
-    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text) {
-        getTransaction().recordPlanningError(error, planner, text);
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
+        getTransaction().recordPlanningError(error, planner, text, parseTreeBytes);
     }
 
     /** Closes a transaction that records no outcome, and leaves its writes to the next outcome of the request id. */

@@ -447,9 +447,9 @@ public final class TransactionMachine {
     }
 
     /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
-    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text) {
+    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
         if (state == State.EXPLICIT && mayHaveSavepoint()) {
-            runner.recordPlanningError(error, planner, text);
+            runner.recordPlanningError(error, planner, text, parseTreeBytes);
         }
     }
 

@@ -147,6 +147,16 @@ class MemoryBoundsTest extends SingleNodeFixture {
         await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
     }
 
+    @Test
+    void parseTreeOfAStatementThatFailsToPlanCounts() throws Exception {
+        executeAll(connection, "BEGIN", "SAVEPOINT attempt");
+        String sql = "INSERT INTO missing VALUES (1)" + ",(1)".repeat(50_000);
+        assertThat(executeForOutcome(connection, sql)).contains("42P01");
+        executeAll(connection, "ROLLBACK TO attempt");
+        assertThat(readUsedMemoryBytes()).isGreaterThan(10L * sql.length());
+        executeAll(connection, "COMMIT");
+    }
+
     /** Each result is read completely when its cursor is declared, and together they exceed the pool. */
     @Test
     void idleCursorsOfCompleteResultsYieldToOtherStatements() throws Exception {
