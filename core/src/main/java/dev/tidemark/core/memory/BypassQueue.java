@@ -27,8 +27,12 @@ final class BypassQueue {
         maxClientBytes = shareBytes / MAX_RUNNING_COUNT;
     }
 
+    boolean isWithinSizeLimit(Waiter waiter) {
+        return waiter.heldBytes + waiter.pendingBytes <= maxClientBytes;
+    }
+
     void addWaiter(Waiter waiter) {
-        if (waiter.heldBytes + waiter.pendingBytes <= maxClientBytes && !admittedClients.contains(waiter.client)) {
+        if (isWithinSizeLimit(waiter) && !admittedClients.contains(waiter.client)) {
             waiters.add(waiter);
         }
     }

@@ -207,6 +207,13 @@ public final class MemoryContext implements AutoCloseable {
         }
     }
 
+    /** Makes the next request of this root context a newcomer in the queue. */
+    void releaseQueuePosition() {
+        if (client != null) {
+            client.releaseQueuePosition();
+        }
+    }
+
     /** Returns whether the pool is so full that operators should spill what they can. */
     public boolean isScarce() {
         return client != null && client.isScarce();

@@ -198,22 +198,8 @@ public final class MemoryPool {
         }
     }
 
-    /** Returns the oldest waiter that fits once the running work has ended, or else the oldest that fits if other waiters are evicted. */
     private @Nullable Waiter findFirstWaiter() {
-        long attainableBytes = getAttainableBytes();
-        long largeWaiterBytes = waitingBytes.get();
-        Waiter fallback = null;
-        for (Waiter waiter : waiters) {
-            if (fallback != null && waiter.client.firstWaitNanos - fallback.passingDeadlineNanos > 0) {
-                break;
-            }
-            long roomBytes = waiter.getRoomBytes(attainableBytes);
-            if (roomBytes >= largeWaiterBytes - waiter.evictableBytes) {
-                return waiter;
-            }
-            fallback = fallback == null && roomBytes >= 0 ? waiter : fallback;
-        }
-        return fallback;
+        return Waiter.findFirstWaiter(waiters, getAttainableBytes(), waitingBytes.get());
     }
 
     /** Returns whether stalled work holds memory without which a waiter cannot run, or more than its share while others wait. */
@@ -250,6 +236,12 @@ public final class MemoryPool {
         }
     }
 
+    /** Returns what large contexts could hold, including the request of {@code waiter}, if all other work ended. */
+    private long getMaxGrantLimitBytes(Waiter waiter) {
+        boolean mayBypass = waiter.client.mayBypass && bypass.isWithinSizeLimit(waiter);
+        return (mayBypass ? capacityBytes : largeLimitBytes) - guaranteedBytes.get();
+    }
+
     private static long roundToGranule(long byteCount) {
         return Math.max(0, byteCount) & -GRANULE_BYTES;
     }
@@ -259,7 +251,7 @@ public final class MemoryPool {
         private final Supplier<Cancellation> cancellation;
         final long maxWaitNanos;
         private final Runnable waitListener;
-        private final MemoryContext sessionMemory;
+        final MemoryContext sessionMemory;
         private final AtomicBoolean suspended = new AtomicBoolean();
 
         final Headrooms headrooms = new Headrooms();
@@ -273,7 +265,7 @@ public final class MemoryPool {
         /** The position of the first wait among those of all clients, or 0. */
         volatile long age;
 
-        private volatile long firstWaitNanos;
+        volatile long firstWaitNanos;
 
         /** The part of {@link #stalledBytes} that is this client's. Only the thread of its work uses it. */
         private long ownStalledBytes;
@@ -398,6 +390,10 @@ public final class MemoryPool {
             if (retainedBytes != 0) {
                 setRetainedBytes(Math.min(retainedBytes, roundToGranule(heldBytes)));
             }
+            releaseQueuePosition();
+        }
+
+        void releaseQueuePosition() {
             if (grantedBytes != 0 || age != 0) {
                 releasePriority();
                 bypass.removeClient(this);
@@ -536,6 +532,8 @@ public final class MemoryPool {
                 }
                 long stalledNanos = System.nanoTime() - progressNanos;
                 if (waiter.evicted) {
+                    // Otherwise the session's next message takes the released memory before the older statement does.
+                    sessionMemory.releaseQueuePosition();
                     throw refusals.createRefusal("An older statement needs the memory of this one.");
                 }
                 if (isQueueFull && !isFirst) {
@@ -548,6 +546,9 @@ public final class MemoryPool {
                     evictWaiters(waiter);
                 } else {
                     releasePriority();
+                }
+                if (roomBytes < 0 && sessionMemory.getUsedBytes() > SMALL_BYTES) {
+                    SessionDeadlocks.resolveDeadlock(waiters, MemoryPool.this::getMaxGrantLimitBytes);
                 }
                 isQueueFull = false;
                 waitListener.run();

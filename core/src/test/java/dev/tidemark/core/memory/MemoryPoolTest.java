@@ -8,9 +8,11 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -135,6 +137,87 @@ class MemoryPoolTest {
             second.acquireBytes(10 * MEBIBYTE);
         }
         assertThat(first).succeedsWithin(TIMEOUT);
+    }
+
+    /** The request of 18 MiB fits beside the input of three sessions, but not of four. */
+    @Test
+    void deadlockOnSessionInputRefusesOnlyTheYoungestWaiter() {
+        List<CompletableFuture<?>> sessions = startSessions(4, 12 * MEBIBYTE, 18 * MEBIBYTE);
+        assertThat(sessions.getLast())
+                .failsWithin(TIMEOUT)
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(SqlException.class);
+        sessions.subList(0, 3).forEach(session -> assertThat(session).succeedsWithin(TIMEOUT));
+        assertThat(pool.getRefusalCount()).isEqualTo(1);
+        assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    /** The older waiter is paused in its listener, so that the next input of the refused session arrives before its grant. */
+    @Test
+    void nextInputOfARefusedSessionWaitsForTheOlderStatement() {
+        CompletableFuture<Boolean> inputWaiting = new CompletableFuture<>();
+        MemoryContext youngerInput = pool.openContext(
+                Cancellation::new, LONG_WAIT_MILLIS, () -> inputWaiting.complete(true), MemoryContext.UNTRACKED);
+        youngerInput.acquireBytes(20 * MEBIBYTE);
+        MemoryContext olderInput = openContext(0);
+        olderInput.addBytes(20 * MEBIBYTE);
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        MemoryContext older = pool.openContext(Cancellation::new, LONG_WAIT_MILLIS, resumed::join, olderInput);
+        CompletableFuture<?> olderGrant = startWaiter(older, 30 * MEBIBYTE);
+        MemoryContext younger = pool.openContext(Cancellation::new, LONG_WAIT_MILLIS, () -> {}, youngerInput);
+        assertThat(startWaiter(younger, 30 * MEBIBYTE))
+                .failsWithin(TIMEOUT)
+                .withThrowableOfType(ExecutionException.class);
+        youngerInput.addBytes(-20 * MEBIBYTE);
+        CompletableFuture<?> nextInput;
+        try (MemoryContext arriving = openContext(0)) {
+            // Beside this message the next input fits, but the older statement does not.
+            arriving.addBytes(10 * MEBIBYTE);
+            try (MemoryContext.Suspension _ = arriving.suspendForClient(false)) {
+                nextInput = startWaiter(youngerInput, 20 * MEBIBYTE);
+                assertThat(inputWaiting).succeedsWithin(TIMEOUT);
+            }
+        }
+        resumed.complete(true);
+        assertThat(olderGrant).succeedsWithin(TIMEOUT);
+        older.close();
+        assertThat(nextInput).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void sessionsThatWaitForOtherWorkAreNotRefused() {
+        MemoryContext queued = openContext(0);
+        queued.addBytes(12 * MEBIBYTE);
+        List<CompletableFuture<?>> sessions;
+        try (queued;
+                MemoryContext.Suspension _ = queued.suspendInQueue()) {
+            sessions = startSessions(3, 12 * MEBIBYTE, 18 * MEBIBYTE);
+        }
+        sessions.forEach(session -> assertThat(session).succeedsWithin(TIMEOUT));
+    }
+
+    /** Gives each session {@code inputBytes}, and then starts their requests in order. A session releases both after its wait. */
+    private List<CompletableFuture<?>> startSessions(int sessionCount, long inputBytes, long requestBytes) {
+        List<MemoryContext> inputs =
+                IntStream.range(0, sessionCount).mapToObj(_ -> openContext(0)).toList();
+        inputs.forEach(input -> input.addBytes(inputBytes));
+        List<CompletableFuture<?>> sessions = new ArrayList<>();
+        for (MemoryContext input : inputs) {
+            CompletableFuture<Boolean> waiting = new CompletableFuture<>();
+            MemoryContext work =
+                    pool.openContext(Cancellation::new, LONG_WAIT_MILLIS, () -> waiting.complete(true), input);
+            Runnable request = () -> {
+                try (input;
+                        work) {
+                    work.acquireBytes(requestBytes);
+                } finally {
+                    waiting.complete(false);
+                }
+            };
+            sessions.add(CompletableFuture.runAsync(request, Thread::startVirtualThread));
+            assertThat(waiting).succeedsWithin(TIMEOUT);
+        }
+        return sessions;
     }
 
     @Test
