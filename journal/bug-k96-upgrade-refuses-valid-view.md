@@ -17,8 +17,7 @@ To check the list of fixes, each earlier release stored the queries of the SQL t
 no reading gave the stored plan exactly. Before it refuses, the replanner now searches for a reading that equals the stored plan apart from those (`UnorderedPlan`). It accepts that reading
 unless moving one name to another column gives a second such plan.
 
-**Open.** Release 0.2.0 stored no trace of a column that only a view's ORDER BY names. The catalog after an exchange of that column's name equals that of a table that was created with the
-final names, so no upgrade can be right for both: the view is sorted by the column that has the name now, or is refused. A view is also refused if another fix changes its plan while its names or
-its context are in doubt. Keeping the stored plan then would keep a wrong answer.
+**Open.** The stored plan of 0.2.0 lacks a column that only a view's ORDER BY names. If the rest of that plan shows that the name has moved, the view is refused; otherwise see
+[K420](bug-k420-upgrade-sorts-by-other-column.md). A view is also refused if another fix changes its plan while its names or its context are in doubt. Keeping the stored plan then would keep a wrong answer.
 
 **Tests.** `UpgradedDefinitionsTest`, and `keepsAPlanThatNoFixAffects` and `addsASortAfterNamesWereExchanged` in `ViewUpgradeTest`, which has the remainder as an expected failure.

@@ -66,6 +66,14 @@ class UpgradedDefinitionsTest {
         assertThat(ranks).isEqualTo("1 2, 2 1");
     }
 
+    /** Release 0.2.0 stored the view's plan without its ORDER BY. */
+    @Test
+    void viewKeepsItsSortColumnAfterAnExchangeOfNames() throws Exception {
+        String ids = queryText(connection, "TABLE parcels_by_cost");
+
+        expectFailure("K420", () -> assertThat(ids).isEqualTo("1, 2"));
+    }
+
     /** Release 0.2.0 stored only the rounded value. */
     @Test
     void defaultOfAWidenedColumnIsExact() throws Exception {
