@@ -6,13 +6,14 @@
 
 **Cause.** asyncpg opens a cursor with Bind alone. PostgreSQL fixes a query's view of the data there, and the gateway did so at the first Execute.
 
-**Fix.** `StatementExecutor.startBoundQueries` starts and suspends the bound queries before a write, DDL or SAVEPOINT runs. Nothing else changes what they read, because a transaction has one snapshot. A query with side effects still waits for its Execute.
+**Fix.** Before a write, DDL or SAVEPOINT runs, each bound query gets a `BoundSnapshot`: its transaction and the number of writes so far. Nothing else changes what it reads, because a transaction has one snapshot.
+The query runs at its Execute, on an overlay of only those writes, and COMMIT validates it at that position. A split pipeline can commit before the Execute, so there the snapshot also keeps the overlay.
 
-The first fix threw the query's error at once. Its tester, a model, showed that this failed SAVEPOINT itself, so an application that expected the error inside the savepoint lost its transaction. The portal now keeps the error for its Execute.
-That tester also found that pipelines without BEGIN were left out, and that other portals did not belong to the savepoint of their Bind. Both are fixed.
+**Failed attempt.** The first fix started and suspended the query before the write. It had to leave out queries with side effects, used the time zone of that moment, and made COMMIT validate rows that the client never fetched, so an unused cursor could cause 40001 or a timeout.
+Its tester, a model, found that pipelines without BEGIN were left out, and that other portals did not belong to the savepoint of their Bind. Both are fixed.
 
-**Open.** A query that calls `set_config` or a system function sees later writes: starting it early would move its side effect. A query that has started keeps its time zone after a later SET, where PostgreSQL uses the new one.
+**Difference from PostgreSQL.** A query that has started, or was opened with DECLARE, evaluates its expressions with the settings of that moment. After a SET between two fetches, PostgreSQL uses the old time zone for the rows that its plan has computed already, as below a sort, and the new one for the others.
 
-**Cost.** Like DECLARE, the start reads the first rows. That counts toward the timeout of the statement that caused it, and COMMIT validates them even if the client never fetches.
+**Cost.** The Execute of a query that follows later writes takes time in proportion to the earlier writes. The gateway validates such a query, not the sequencer, which costs a round trip if its rows have changed.
 
-**Test.** `test_cursor_reads_the_state_at_its_opening`, `test_cursor_outlasts_an_error_in_a_later_savepoint` and `test_error_of_a_cursor_fails_only_its_fetch` in `check_asyncpg.py`; `BoundPortalTest`, whose `queryWithASideEffectDoesNotSeeLaterWrites` is expected to fail.
+**Test.** `BoundPortalTest`; `test_cursor_reads_the_state_at_its_opening`, `test_cursor_outlasts_an_error_in_a_later_savepoint` and `test_error_of_a_cursor_fails_only_its_fetch` in `check_asyncpg.py`.

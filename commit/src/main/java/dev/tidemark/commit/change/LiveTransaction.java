@@ -3,7 +3,6 @@ package dev.tidemark.commit.change;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -203,13 +202,16 @@ public final class LiveTransaction implements AutoCloseable {
         return !hasDeferredProbes && source.hasRoomForQuery();
     }
 
-    /** Returns the rows that {@code opener} computes from what the next statement would see, and validates them at the commit. */
+    /** Returns the rows that {@code opener} computes from what the statement at {@code index} sees, and validates them at the commit. */
     public UpdateCursor streamQuery(
-            ExecutablePlan plan, StatementContext context, BiFunction<DataSource, StreamedQuery, UpdateCursor> opener) {
-        StreamedQuery query = streamedQueries.add(succeededCount, plan, context);
+            int index,
+            @Nullable ExecutablePlan plan,
+            StatementContext context,
+            BiFunction<DataSource, StreamedQuery, UpdateCursor> opener) {
+        StreamedQuery query = streamedQueries.add(index, plan, context);
         DataSource committed = new ValidatedSource(host.getSource(catalog), catalog, query.getReads());
-        UpdateCursor rows = opener.apply(overlay.isEmpty() ? committed : createSource(committed, overlay), query);
-        return Cursors.withCloseAction(rows, overlay.registerCursor());
+        Overlay visible = index == succeededCount ? overlay : overlay.createForCursor(statements.subList(0, index));
+        return visible.openCursor(committed, catalog, timestamp, source -> opener.apply(source, query));
     }
 
     /** Makes any change to {@code reads} a conflict. */

@@ -4,8 +4,12 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
@@ -14,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The net changes of the statements that a transaction has evaluated so far, which later statements see. Not thread-safe. */
 public final class Overlay {
@@ -91,14 +96,37 @@ public final class Overlay {
                         .allMatch(changes -> changes.getChanges().isEmpty());
     }
 
-    /** Notes a cursor that reads this overlay while further statements run, and returns what it must call when it closes. */
-    Runnable registerCursor() {
+    /** Returns another overlay of the same transaction with the changes of {@code statements}, which only a cursor may read. */
+    Overlay createForCursor(List<LiveStatement> statements) {
+        Overlay earlier = new Overlay(transactionMemory);
+        for (int index = 0; index < statements.size(); index++) {
+            LiveStatement statement = statements.get(index);
+            earlier.applyStatement(index, statement, statement.getVisibleChanges());
+        }
+        earlier.released = true;
+        return earlier;
+    }
+
+    /** Returns the cursor that {@code opener} opens on {@code committed} with these changes. Further statements do not affect it. */
+    UpdateCursor openCursor(
+            DataSource committed, Catalog catalog, long timestamp, Function<DataSource, UpdateCursor> opener) {
         openCursorCount++;
-        return () -> {
-            if (--openCursorCount == 0 && released) {
-                releaseMemory();
-            }
-        };
+        if (released) {
+            releaseMemory();
+        }
+        try {
+            DataSource source = isEmpty() ? committed : new OverlaySource(committed, catalog, timestamp, this, this);
+            return Cursors.withCloseAction(opener.apply(source), this::unregisterCursor);
+        } catch (RuntimeException | StackOverflowError e) {
+            unregisterCursor();
+            throw e;
+        }
+    }
+
+    private void unregisterCursor() {
+        if (--openCursorCount == 0 && released) {
+            releaseMemory();
+        }
     }
 
     /** Notes that the transaction no longer uses this overlay, which then counts only for as long as a cursor reads it. */

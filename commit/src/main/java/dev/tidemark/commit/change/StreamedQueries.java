@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class StreamedQueries {
     private final List<StreamedQuery> queries = new ArrayList<>(0);
     private final MemoryContext memory;
     private final Set<ExecutablePlan> plans = Collections.newSetFromMap(new IdentityHashMap<>(0));
+    private @Nullable StreamedQuery lastAdded;
     private long retainedBytes;
     private long readBytes;
     /** The part of {@link #readBytes} that was taken beyond the share of open transactions. */
@@ -45,7 +47,11 @@ final class StreamedQueries {
     /** Adds a query that sees {@code statementCount} statements. Without {@code plan}, its reads must not change at all. */
     StreamedQuery add(int statementCount, @Nullable ExecutablePlan plan, StatementContext context) {
         if (!queries.isEmpty()) {
-            limitReads(queries.getLast());
+            limitReads(Objects.requireNonNullElse(lastAdded, queries.getLast()));
+        }
+        int index = queries.size();
+        while (index > 0 && queries.get(index - 1).getStatementIndex() > statementCount) {
+            index--;
         }
         long queryBytes = QUERY_OVERHEAD_BYTES + context.parameters().getEncoded().length;
         long heapBytes = queryBytes;
@@ -58,13 +64,14 @@ final class StreamedQueries {
         if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.mayRetain(heapBytes)) {
             memory.addBytes(heapBytes);
             plans.add(plan);
-            queries.add(new StreamedQuery(statementCount, plan, removeDecodedParameters(context)));
-        } else if (queries.isEmpty()
-                || queries.getLast().hasPlan()
-                || queries.getLast().getStatementIndex() != statementCount) {
-            queries.add(new StreamedQuery(statementCount, null, StatementContext.EMPTY));
+            queries.add(index++, new StreamedQuery(statementCount, plan, removeDecodedParameters(context)));
+        } else if (index == 0
+                || queries.get(index - 1).hasPlan()
+                || queries.get(index - 1).getStatementIndex() != statementCount) {
+            queries.add(index++, new StreamedQuery(statementCount, null, StatementContext.EMPTY));
         }
-        return queries.getLast();
+        lastAdded = queries.get(index - 1);
+        return lastAdded;
     }
 
     private static StatementContext removeDecodedParameters(StatementContext context) {

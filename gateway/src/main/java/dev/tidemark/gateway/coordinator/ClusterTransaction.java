@@ -75,7 +75,23 @@ final class ClusterTransaction implements Transaction {
         });
     }
 
+    @Override
+    public ReadPosition.RetainedSource retainSource(Cancellation cancellation) {
+        beginCall(cancellation);
+        Workspace current = openWorkspace();
+        removeUnanswered(current);
+        return ReadPosition.RetainedSource.create(current.getLive());
+    }
+
     private UpdateCursor openQuery(Statement statement) {
+        // A transaction that has retained a source lacks a workspace only after its commit.
+        if (workspace == null
+                && statement.readPosition() instanceof ReadPosition position
+                && position.retainedSource() instanceof ReadPosition.RetainedSource retained) {
+            ExecutablePlan plan = statement.planner().apply(retained.catalog());
+            checkNames(statement, retained.catalog());
+            return openCursor(plan, statement, retained.source(), null);
+        }
         Catalog catalog = services.snapshots().getSnapshot().catalog();
         ExecutablePlan plan = statement.planner().apply(catalog);
         // A view may read no table, and still be replaced.
@@ -144,7 +160,9 @@ final class ClusterTransaction implements Transaction {
             Workspace current, Statement statement, ExecutablePlan plan, boolean isCheap) {
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
-        if (isCheap && live.mayCarryQuery()) {
+        int writeCount = statement.readPosition() instanceof ReadPosition position ? position.writeCount() : index;
+        int readIndex = writeCount < writeIndexes.size() ? writeIndexes.getInt(writeCount) : index;
+        if (isCheap && readIndex == index && live.mayCarryQuery()) {
             StatementOutput output = evaluateNext(current, statement, live::tryEvaluateQuery);
             if (output != null) {
                 bufferedSteps.add(new Step(statement, null, false));
@@ -152,7 +170,7 @@ final class ClusterTransaction implements Transaction {
             }
         }
         removeUnanswered(current);
-        return live.streamQuery(plan, statement.context(), (source, query) -> {
+        return live.streamQuery(readIndex, plan, statement.context(), (source, query) -> {
             if (query.hasPlan()) {
                 current.getDependencies().addPlan(plan, statement.planner());
             } else {
@@ -449,7 +467,9 @@ final class ClusterTransaction implements Transaction {
         allSteps.addAll(steps);
         allSteps.add(new Step(allSteps.removeLast().statement(), lastId, true));
         try {
-            CommitReport report = removeDiscardedResults(new CommitSequence(services, state, allSteps).run(started));
+            CommitReport report = new CommitSequence(services, state, allSteps)
+                    .run(started)
+                    .removeDiscardedResults(bufferedSteps.size(), writeIndexes);
             if (hasEvaluatedLastStatements && !hasUncheckedKeys && report.errorTimestamp() != 0) {
                 // Only a concurrent write can have caused the error, and no savepoint is left to handle it.
                 report.results().forEach(result -> result.rows().close());
@@ -459,30 +479,6 @@ final class ClusterTransaction implements Transaction {
         } finally {
             state.setPhase(Progress.Phase.IDLE);
         }
-    }
-
-    /** Returns {@code report} with the indexes of the caller, who counts no discarded statement. */
-    private CommitReport removeDiscardedResults(CommitReport report) {
-        int discardedCount = bufferedSteps.size() - writeIndexes.size();
-        if (discardedCount == 0) {
-            return report;
-        }
-        List<StatementResult> results = new ArrayList<>();
-        for (int index = 0; index < report.results().size(); index++) {
-            boolean isWrite = results.size() < writeIndexes.size() && writeIndexes.getInt(results.size()) == index;
-            if (isWrite || index >= bufferedSteps.size()) {
-                results.add(report.results().get(index));
-            } else {
-                report.results().get(index).rows().close();
-            }
-        }
-        return new CommitReport(
-                results,
-                Math.max(0, report.committedStatementCount() - discardedCount),
-                report.timestamps(),
-                report.error(),
-                report.errorTimestamp(),
-                report.statistics());
     }
 
     @Override

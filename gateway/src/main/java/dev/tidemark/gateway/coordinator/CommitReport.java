@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.core.SqlError;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,4 +30,28 @@ public record CommitReport(
             long foldedUpdateCount,
             int reservationCount,
             long stagedChunkCount) {}
+
+    /** Returns this report without those of the first {@code bufferedCount} statements that are not among {@code writeIndexes}. */
+    CommitReport removeDiscardedResults(int bufferedCount, IntList writeIndexes) {
+        int discardedCount = bufferedCount - writeIndexes.size();
+        if (discardedCount == 0) {
+            return this;
+        }
+        List<StatementResult> retained = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            boolean isWrite = retained.size() < writeIndexes.size() && writeIndexes.getInt(retained.size()) == index;
+            if (isWrite || index >= bufferedCount) {
+                retained.add(results.get(index));
+            } else {
+                results.get(index).rows().close();
+            }
+        }
+        return new CommitReport(
+                retained,
+                Math.max(0, committedStatementCount - discardedCount),
+                timestamps,
+                error,
+                errorTimestamp,
+                statistics);
+    }
 }

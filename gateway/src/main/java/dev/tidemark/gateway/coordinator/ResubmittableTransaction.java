@@ -51,6 +51,11 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
+    public ReadPosition.RetainedSource retainSource(Cancellation cancellation) {
+        return delegate.retainSource(cancellation);
+    }
+
+    @Override
     public boolean tryEvaluateLastStatements(
             List<Statement> statements, TransactionId.@Nullable Request requestId, Cancellation cancellation) {
         updateReplay(requestId, cancellation);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
+ * @param readPosition present for a query that must not see the last buffered writes
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
@@ -26,7 +27,8 @@ public record Statement(
         StatementContext context,
         @Nullable UpdateCursor input,
         boolean hidesRowCount,
-        Digest digest) {
+        Digest digest,
+        @Nullable ReadPosition readPosition) {
     /** What identifies a statement in the outcome of its request id. */
     public interface Digest {
         /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
@@ -61,9 +63,24 @@ public record Statement(
         }
     }
 
+    /** Creates a statement that sees all earlier writes. */
+    public Statement(
+            Function<Catalog, ExecutablePlan> planner,
+            Supplier<Map<Integer, Set<Integer>>> namedColumns,
+            StatementContext context,
+            @Nullable UpdateCursor input,
+            boolean hidesRowCount,
+            Digest digest) {
+        this(planner, namedColumns, context, input, hidesRowCount, digest, null);
+    }
+
     /** Creates a statement of the system, which no client resubmits. */
     public Statement(
             Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
         this(planner, Map::of, context, input, false, () -> 0);
+    }
+
+    public Statement withReadPosition(ReadPosition position) {
+        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, position);
     }
 }

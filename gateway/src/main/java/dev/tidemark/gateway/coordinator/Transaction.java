@@ -23,6 +23,11 @@ public interface Transaction extends AutoCloseable {
      */
     UpdateCursor executeQuery(Statement statement, Cancellation cancellation);
 
+    /** Returns the current state for a query that may start after the commit, or null if the transaction cannot keep it. */
+    default ReadPosition.@Nullable RetainedSource retainSource(Cancellation cancellation) {
+        return null;
+    }
+
     /**
      * Evaluates and buffers a write whose result is needed before the commit. Throws its error, if any. The commit fails with
      * 40001 unless the write gives the same result or data-dependent error there, even if it is rolled back by then.

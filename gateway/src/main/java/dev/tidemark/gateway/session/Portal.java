@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.transaction.BoundSnapshot;
 import dev.tidemark.gateway.wire.Formats;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageWriter;
@@ -37,6 +38,7 @@ final class Portal {
     private boolean committed;
     private long savepointNumber;
     private @Nullable SuspendedResult suspendedResult;
+    private @Nullable BoundSnapshot snapshot;
 
     enum State {
         NEW,
@@ -172,7 +174,7 @@ final class Portal {
         statement.pinColumns();
     }
 
-    /** Returns the number of the session's latest savepoint when the portal started, or else when it was bound. */
+    /** Returns the number of the session's latest savepoint when the portal started, or when it was bound if it reads that state. */
     long getSavepointNumber() {
         return savepointNumber;
     }
@@ -181,8 +183,27 @@ final class Portal {
         savepointNumber = lastSavepointNumber;
     }
 
+    /** Returns null unless a write or SAVEPOINT has run since the portal's query was bound. */
+    @Nullable
+    BoundSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    void setSnapshot(BoundSnapshot newSnapshot) {
+        snapshot = newSnapshot;
+    }
+
+    void closeSnapshot() {
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+    }
+
     void start(long lastSavepointNumber) {
-        savepointNumber = lastSavepointNumber;
+        if (snapshot == null) {
+            savepointNumber = lastSavepointNumber;
+        }
         state = State.STARTED;
         if (description == Description.NONE) {
             pinColumns();
@@ -237,6 +258,7 @@ final class Portal {
         if (suspendedResult != null) {
             resume().rows().close();
         }
+        closeSnapshot();
         state = State.CLOSED;
     }
 }

@@ -108,11 +108,6 @@ final class ResultWriter {
         }
     }
 
-    /** Keeps all rows of a query's {@code result} for the portal's first Execute. */
-    void suspendResult(Portal portal, StatementResult result) {
-        portal.suspend(new Portal.SuspendedResult(new RowStream(result.rows(), resultMemory), result.rowCount()));
-    }
-
     void sendPage(Portal portal, Portal.SuspendedResult result, int maxRowCount, ZoneId zone) {
         boolean isWrite = portal.getPlan().getAction() instanceof Action.Write;
         long sentCount;

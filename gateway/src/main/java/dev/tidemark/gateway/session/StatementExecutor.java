@@ -12,6 +12,7 @@ import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.LocalQuery;
 import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.transaction.BoundSnapshot;
 import dev.tidemark.gateway.transaction.ResultReceiver;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
@@ -55,9 +56,7 @@ final class StatementExecutor {
         LAST_IN_QUERY,
         INSIDE_QUERY,
         /** An Execute message, which is last if Sync follows. */
-        EXTENDED,
-        /** A query that is bound, and starts before its Execute message. */
-        BOUND
+        EXTENDED
     }
 
     StatementExecutor(
@@ -90,9 +89,10 @@ final class StatementExecutor {
         resources.activity().startStatementTimer(machine.getStatementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
             if (affectsBoundQueries(portal.getPlan())) {
-                startBoundQueries(portal);
+                bindSnapshots(portal);
             }
             startPortal(portal, maxRowCount, position);
+            portal.closeSnapshot();
             return;
         }
         access.getRole();
@@ -120,33 +120,13 @@ final class StatementExecutor {
         return AccessControl.isWrite(statement) || statement.parsed().node() instanceof SessionCommand.Savepoint;
     }
 
-    /** A query must read the state at its Bind message, and belongs to the savepoint of that time. Side effects wait for Execute. */
-    private void startBoundQueries(Portal current) {
+    /** A query must read the state at its Bind message, and belongs to the savepoint of that time. It runs only at its Execute. */
+    private void bindSnapshots(Portal current) {
         for (Portal portal : store.listNewPortals(current)) {
             CompiledStatement plan = portal.getPlan();
-            if (plan.getAction() instanceof Action.Query
-                    && plan.localQuery() == null
-                    && plan.settingChanges().isEmpty()
-                    && !plan.planned().callsSystemFunction()) {
-                startBoundQuery(portal);
+            if (plan.getAction() instanceof Action.Query && plan.localQuery() == null && portal.getSnapshot() == null) {
+                portal.setSnapshot(machine.bindSnapshot());
             }
-        }
-    }
-
-    /** Keeps the error of {@code portal} for its Execute message, which a later savepoint may protect. */
-    private void startBoundQuery(Portal portal) {
-        machine.flushResults();
-        try {
-            startPortal(portal, 0, Position.BOUND);
-            machine.flushResults();
-        } catch (SqlException e) {
-            resources.activity().getCancellation().throwIfCancelled();
-            UpdateCursor failure = Cursors.create(
-                    () -> {
-                        throw e;
-                    },
-                    () -> {});
-            results.suspendResult(portal, new StatementResult(0, failure));
         }
     }
 
@@ -200,9 +180,7 @@ final class StatementExecutor {
                             query.asOf(),
                             context,
                             position,
-                            position == Position.BOUND
-                                    ? (result, _) -> results.suspendResult(portal, result)
-                                    : (result, _) -> results.sendResult(portal, result, maxRowCount, changedZone));
+                            (result, _) -> results.sendResult(portal, result, maxRowCount, changedZone));
                 }
             }
             case Action.Write _, Action.Truncate _ -> submitWrite(portal, context, sender);
@@ -262,6 +240,11 @@ final class StatementExecutor {
             ResultReceiver receiver) {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
         Long asOfTimestamp = evaluateTimestamp(asOf, context);
+        if (asOfTimestamp == null && portal.getSnapshot() instanceof BoundSnapshot snapshot) {
+            machine.submitBoundQuery(
+                    snapshot, createStatement(portal, 0, context, null), findLocking(portal, context), receiver);
+            return;
+        }
         machine.submitQuery(
                 createStatement(portal, 0, context, null),
                 findLocking(portal, context),

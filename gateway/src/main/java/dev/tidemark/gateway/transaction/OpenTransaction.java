@@ -15,6 +15,7 @@ import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.CatalogDependencies;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.LockingClauses;
+import dev.tidemark.gateway.coordinator.ReadPosition;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.coordinator.Step;
@@ -140,6 +141,14 @@ final class OpenTransaction {
             }
             throw e;
         }
+    }
+
+    /** Returns the current state, for a query that starts later, and after the commit if {@code mayOutliveCommit}. */
+    BoundSnapshot bindSnapshot(boolean mayOutliveCommit) {
+        ReadPosition position =
+                new ReadPosition(bufferedCount, mayOutliveCommit ? transaction.retainSource(getCancellation()) : null);
+        referenceCount++;
+        return new BoundSnapshot(this, position);
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */

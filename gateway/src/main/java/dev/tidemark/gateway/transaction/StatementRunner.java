@@ -6,6 +6,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
@@ -101,6 +102,14 @@ final class StatementRunner {
     /** Runs a query at the snapshot of the open transaction. */
     StatementResult runQuery(Statement statement) {
         return getTransaction().runQuery(statement);
+    }
+
+    BoundSnapshot bindSnapshot(boolean mayOutliveCommit) {
+        return getTransaction().bindSnapshot(mayOutliveCommit);
+    }
+
+    StatementResult runBoundQuery(BoundSnapshot snapshot, Statement statement, @Nullable LockingClauses locking) {
+        return snapshot.runQuery(statement, locking, transaction);
     }
 
     /** Runs a query that shares its snapshot with no other statement. */

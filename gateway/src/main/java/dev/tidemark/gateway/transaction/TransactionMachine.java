@@ -196,6 +196,19 @@ public final class TransactionMachine {
                 independent ? runner.runSingleQuery(statement, asOfTimestamp) : runner.runQuery(statement), null);
     }
 
+    /** Answers the queue, and returns the state after it. Only a split pipeline commits while its portals stay open. */
+    public BoundSnapshot bindSnapshot() {
+        flushResults();
+        return runner.bindSnapshot(state == State.SPLIT);
+    }
+
+    /** Runs a query that reads {@code snapshot}, whatever has been written since. */
+    public void submitBoundQuery(
+            BoundSnapshot snapshot, Statement statement, @Nullable LockingClauses locking, ResultReceiver receiver) {
+        flushResults();
+        receiver.receiveResult(runner.runBoundQuery(snapshot, statement, locking), null);
+    }
+
     private void enqueueStatement(
             StatementKind kind,
             List<Statement> parts,
