@@ -107,9 +107,12 @@ final class LogRole implements ControlledLog, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> probePort(NodeAddress address) {
-        NodeAddress route = peerRoutes.getOrDefault(address, address);
+        if (peerRoutes.containsKey(address)) {
+            // A refusal would come from the tunnel, and says nothing about the process behind it.
+            return CompletableFuture.completedFuture(true);
+        }
         return CompletableFuture.supplyAsync(
-                () -> !PortProbe.isRefused(route, PROBE_TIMEOUT_MILLIS),
+                () -> !PortProbe.isRefused(address, PROBE_TIMEOUT_MILLIS),
                 Thread.ofPlatform().name("port-probe").daemon()::start);
     }
 

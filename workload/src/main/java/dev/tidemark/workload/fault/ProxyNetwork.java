@@ -15,21 +15,21 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * Loopback TCP proxies, one for each ordered pair of nodes, that can block traffic in either direction. Blocked bytes
  * are held and delivered after the repair, as TCP retransmission would deliver them. Thread-safe.
  */
-final class ProxyNetwork implements AutoCloseable {
+public final class ProxyNetwork implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 * 1024;
 
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
 
     /** The direction from one node id to another. */
-    record Link(String sourceId, String targetId) {
+    public record Link(String sourceId, String targetId) {
         Link reverseDirection() {
             return new Link(targetId, sourceId);
         }
     }
 
     /** Forwards connections from {@code listenPort} (0 for any) to {@code targetPort}, and returns the former. */
-    int startProxy(Link link, int listenPort, int targetPort) throws IOException {
+    public int startProxy(Link link, int listenPort, int targetPort) throws IOException {
         ServerSocket listener = new ServerSocket(listenPort, 0, InetAddress.getLoopbackAddress());
         listeners.add(listener);
         Thread.startVirtualThread(() -> {
@@ -45,11 +45,11 @@ final class ProxyNetwork implements AutoCloseable {
         return listener.getLocalPort();
     }
 
-    void blockLinks(Collection<Link> links) {
+    public void blockLinks(Collection<Link> links) {
         blockedLinks.addAll(links);
     }
 
-    synchronized void unblockLinks() {
+    public synchronized void unblockLinks() {
         blockedLinks.clear();
         notifyAll();
     }
