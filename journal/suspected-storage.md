@@ -10,6 +10,18 @@ The tester of operations, a model, saw the whole node stop with 70, where a wron
 throws the `InternalError` of a missing page later than the access: in an experiment on JDK 25 it escaped a `catch` around the access. It can therefore interrupt
 any code of that thread, including an update of state that other partitions share.
 
+## An exception in an expression of a staged commit
+
+Not reproduced since [K11](bug-k11-view-expression-stops-nodes.md). The fixer of recovery, a model, ran each statement below on three nodes and 60,000 rows, with rows that overflow the stack in a
+pattern, nest JSON too deeply, divide by zero or exceed the size of a value. No node stopped, also after all were killed and restarted. Indexes have no expressions.
+
+| Statement | Result |
+|---|---|
+| A staged INSERT, and an UPDATE or DELETE by reference, that adds, keeps or removes such rows below an aggregate, a join view and an indexed `result_table` | Commits. Reads of the views fail until the rows are gone, and are exact afterwards |
+| Such an UPDATE that a savepoint undoes | The transaction commits, and the views are exact |
+| A staged INSERT or UPDATE with a late row that fails a CHECK, also an ill-typed one of release 0.3.0 | Fails with the row's error, and writes nothing |
+| A row-local sweep, a join sweep and ADD CHECK, while another session inserts and deletes such a row | Each commits completely, or fails with the row's error |
+
 ## The tester's other checks
 
 | Suspicion | Result |
