@@ -84,6 +84,17 @@ class EarlierBackupTest {
     }
 
     @Test
+    void viewsThatGainASortKeepTheirColumnsAfterAnExchangeOfNames() throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("exchanged-names-0.2.0", target);
+            assertThat(SampleDatabase.queryText(connection, "TABLE ordered_values"))
+                    .isEqualTo("{3,1,2}");
+            assertThat(SampleDatabase.queryText(connection, "TABLE matches")).isEqualTo("1 3, 2 1, 3 2");
+        }
+    }
+
+    @Test
     void startAwaitsTheUpgradeOfViews() throws Exception {
         try (TestCluster cluster = TestCluster.start(1);
                 AdminClient client = new AdminClient(cluster.getLocalCluster().getNode(1)::loadConfig)) {

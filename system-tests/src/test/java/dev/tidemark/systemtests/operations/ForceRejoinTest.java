@@ -122,6 +122,33 @@ class ForceRejoinTest {
         }
     }
 
+    @Test
+    void overriddenReplicaWaitsForAPausedSurvivor() throws Exception {
+        Set<Role> log = Set.of(Role.LOG);
+        List<Set<Role>> layout = List.of(Set.of(Role.GATEWAY), Set.of(Role.WORKER), log, log, log);
+        try (TestCluster cluster = TestCluster.start(layout, false, "partitions=2", "replication-factor=1")) {
+            // Without node 4, a commit proves that node 3 has everything so far.
+            cluster.killNodes(4);
+            execute(cluster, 1, "CREATE TABLE accounts AS SELECT 7 AS balance");
+            cluster.killNodes(3);
+            stopWorkerAndWipeMajority(cluster);
+            cluster.runClusterCommand("force-rejoin", "--accept-data-loss", 4).getSuccessfulOutput();
+            cluster.waitForLogMessage(4, "rejoins under");
+
+            cluster.pauseNode(3);
+
+            String expectedDetail = "waiting for ["
+                    + cluster.getLocalCluster().getNode(3).loadConfig().address() + "]";
+            TestCluster.waitUntil(
+                    "node 4 waits for node 3",
+                    () -> cluster.describeNodes().stream()
+                            .anyMatch(node -> node.id() == 4 && node.detail().contains(expectedDetail)));
+            cluster.resumeNode(3);
+            forceRejoin(cluster);
+            assertThat(queryLong(cluster, 1, "SELECT balance FROM accounts")).isEqualTo(7);
+        }
+    }
+
     /** Node 2 restarts from a checkpoint with all that it has applied. */
     private static void stopWorkerAndWipeMajority(TestCluster cluster) throws IOException {
         LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(2)));

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -49,6 +48,9 @@ class ReleaseCompatibilityTest {
                 Connection connection = cluster.connect()) {
             BackupTest.runBackupCommand("restore", files.getBackup(), cluster).getSuccessfulOutput();
             verifier.accept(connection);
+            if (!isFirstRelease && !archive.endsWith("0.2.0.tar.gz")) {
+                SampleDatabase.verifyOutcomes(connection);
+            }
         }
     }
 
@@ -151,15 +153,8 @@ class ReleaseCompatibilityTest {
     }
 
     private static void waitForLogMessages(TestCluster cluster, String... messages) {
-        Path logFile = cluster.getLocalCluster().getNode(1).getLogFile();
         for (String message : messages) {
-            TestCluster.waitUntil("the node logs: " + message, () -> {
-                try {
-                    return Files.readString(logFile).contains(message);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            cluster.waitForLogMessage(1, message);
         }
     }
 
