@@ -51,9 +51,7 @@ public final class RejoinGate implements AutoCloseable {
     private volatile RejoinDecision.@Nullable Wait waitDecision =
             new RejoinDecision.Wait(List.of(), "contacting the other replicas");
     private final AtomicBoolean hasNewOverride = new AtomicBoolean();
-    /** The peers that answered at the last override, or null before the first. The operator has accepted only the loss of the others. */
-    private @Nullable List<NodeAddress> peersAtOverride;
-
+    private final OverrideScope overrideScope = new OverrideScope();
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
 
@@ -127,15 +125,13 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     private void runRound() {
-        boolean isFirstAfterOverride = hasNewOverride.getAndSet(false);
+        if (hasNewOverride.getAndSet(false)) {
+            overrideScope.recordOverride();
+        }
         ReplicaReport local = localReport.get();
         List<ReplicaReport> reports = collectReports(local);
-        List<NodeAddress> peers =
-                reports.stream().map(ReplicaReport::getAddress).toList();
-        if (isFirstAfterOverride) {
-            peersAtOverride = peers;
-        }
-        boolean isOverridden = peersAtOverride != null && peers.containsAll(peersAtOverride);
+        overrideScope.recordReports(reports, System.nanoTime());
+        boolean isOverridden = overrideScope.coversAbsentPeers(local, reports, System.nanoTime());
         RejoinRule rule = new RejoinRule(local, reports, seeds);
         NodeAddress leader = rule.findLeader();
         if (leader != null && admission.isDone()) {
@@ -164,7 +160,9 @@ public final class RejoinGate implements AutoCloseable {
      */
     private void applyRestriction(VoteRestriction restriction) {
         EntryId previous = floorEntry;
-        if (peersAtOverride != null && previous != null && !restriction.entry().isAtLeast(previous)) {
+        if (overrideScope.hasOverride()
+                && previous != null
+                && !restriction.entry().isAtLeast(previous)) {
             // Other nodes recognize the loss only by the term, so it must rise before an election is possible.
             termRaiser.accept(restriction.term());
         }
@@ -194,7 +192,7 @@ public final class RejoinGate implements AutoCloseable {
     }
 
     private void finishRejoin() {
-        if (store.getStateFile().getState().hasLostData() && peersAtOverride == null) {
+        if (store.getStateFile().getState().hasLostData() && !overrideScope.hasOverride()) {
             store.deleteQuarantinedFiles();
         }
         store.getStateFile().updateState(state -> state.withLostData(false));

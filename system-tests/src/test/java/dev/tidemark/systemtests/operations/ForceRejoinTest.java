@@ -15,6 +15,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForceRejoinTest {
     /** Node 1 keeps running with what it has cached from the lost entries, and node 2 restarts from a checkpoint that contains them. */
@@ -122,8 +124,9 @@ class ForceRejoinTest {
         }
     }
 
-    @Test
-    void overriddenReplicaWaitsForAPausedSurvivor() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overriddenReplicaWaitsForAPausedSurvivor(boolean isPausedAtOverride) throws Exception {
         Set<Role> log = Set.of(Role.LOG);
         List<Set<Role>> layout = List.of(Set.of(Role.GATEWAY), Set.of(Role.WORKER), log, log, log);
         try (TestCluster cluster = TestCluster.start(layout, false, "partitions=2", "replication-factor=1")) {
@@ -132,10 +135,16 @@ class ForceRejoinTest {
             execute(cluster, 1, "CREATE TABLE accounts AS SELECT 7 AS balance");
             cluster.killNodes(3);
             stopWorkerAndWipeMajority(cluster);
-            cluster.runClusterCommand("force-rejoin", "--accept-data-loss", 4).getSuccessfulOutput();
-            cluster.waitForLogMessage(4, "rejoins under");
 
-            cluster.pauseNode(3);
+            if (isPausedAtOverride) {
+                cluster.pauseNode(3);
+                overrideGate(cluster, 4);
+                overrideGate(cluster, 5);
+            } else {
+                overrideGate(cluster, 4);
+                cluster.waitForLogMessage(4, "rejoins under");
+                cluster.pauseNode(3);
+            }
 
             String expectedDetail = "waiting for ["
                     + cluster.getLocalCluster().getNode(3).loadConfig().address() + "]";
@@ -169,11 +178,13 @@ class ForceRejoinTest {
                         == 3);
     }
 
+    private static void overrideGate(TestCluster cluster, int nodeId) throws IOException, InterruptedException {
+        cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId).getSuccessfulOutput();
+    }
+
     private static void forceRejoin(TestCluster cluster) throws IOException, InterruptedException {
-        for (int nodeId = 3; nodeId <= 4; nodeId++) {
-            cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId)
-                    .getSuccessfulOutput();
-        }
+        overrideGate(cluster, 3);
+        overrideGate(cluster, 4);
         TestCluster.waitUntil(
                 "all nodes serve",
                 () -> cluster.describeNodes().stream().allMatch(node -> node.state() == NodeStatus.State.SERVING));
