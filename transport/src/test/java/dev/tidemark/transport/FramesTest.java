@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FramesTest {
     private final List<Bytes> received = new ArrayList<>();
@@ -42,6 +44,17 @@ class FramesTest {
             }
         }
         assertThat(received.equals(expected)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MIN_VALUE + 1000, -1, 0, Frames.MAX_FRAME_BYTES + 1, Integer.MAX_VALUE})
+    void closesTheConnectionIfTheDeclaredLengthIsInvalid(int declaredBytes) {
+        writeFrame(new byte[100_000]);
+        ByteBuf frame = sender.readOutbound();
+        assertThat(frame.getInt(0)).isEqualTo(100_004);
+        receiver.writeInbound(frame.setInt(0, declaredBytes));
+        assertThat(receiver.isOpen()).isFalse();
+        assertThat(received).isEmpty();
     }
 
     private void writeFrame(byte[] payload) {
