@@ -90,4 +90,32 @@ Two new tests could fail on a slow machine, although neither was seen to. `Resto
 committed within 1 s. `MemoryBoundsTest` read the released memory once after COMMIT, and now waits for it.
 The new property of `ReplicaModelTest` drew another history in each run despite its seed, because its page counts depend on background index builds.
 Its pages now have their own generator. The older properties of that class still vary in this way; they are unchanged, because that would alter their workloads.
-Nobody else has reviewed these repairs.
+
+## Fifth review
+
+By the checker of tests, a model that wrote none of these changes. It covers the files changed since 604dc41c that had no verdict, the fourth reviewer's repairs, and the tests up to eb34ab80.
+
+| Check | Verdict |
+|---|---|
+| `DroppedIndexTest` | **Was weaker**, contrary to the first review: the old 40001 proved that the scan was running at DROP INDEX, and a complete result does not. Repaired: the plan must use the index, the workers must scan more rows after the drop than the result has, and the ids must be exact. It fails if the scan ends first, and on a build that cannot continue on the table. |
+| `FrameCompressionTest` | Deleted with [compression](bug-k103-compression-before-encryption.md). `FramesTest` keeps its frame sizes and slices, and `NettyTransportTest` checks that nothing is compressed. **Was weaker**: no test sent a wrong length any more. Repaired in `FramesTest`, which fails without the reader's check. |
+| `stored-format.txt` | Stricter: it only gains types and trailing components, and two types moved with the same tags. A listing generated from the classes of 0.3.0 passes too. |
+| `HistoryChecker` | As the second and third reviews say. The omitted statements get no wider excuse: 57014 is accepted only for one that has a timeout or a cancel request, and the other refusals only in the new transactions. |
+| `ReferenceEngine` | As strict. Its 25001, 54000 and texts of two statements apply only to new statements, and are expected rather than tolerated. |
+| `SchemaChanger`, `RunHistoryCommand` | Stricter: the old DDL at the same pace, more DDL, and the checks `starvation` and `damaged_table`. |
+| `RunFreightCommand` | As strict: the steady phase can only become longer. |
+| `DdlPlannerTest` | As strict: the undo step has moved, and only a new field is ignored. |
+| `BackupTest` | As strict: it shares its helpers. |
+| `DriversTest`, `RestoredUsersTest`, `MemoryPoolTest`, `MemoryBoundsTest` | They gain tests, and keep their assertions. |
+| 166e248d | Accepted. `SingleNodeFixture`, `OpenCursorTest`, `CatalogChangeTest` and `TruncatedRunTest` are stricter. `RestoreTest` waits for a later horizon. `MemoryBoundsTest` gives the release of memory 30 s, which a leak would still exceed. |
+| cdb6468b, 32fa14eb | Accepted. The first changes the draws of the new property only, and the second only this file. |
+
+P1 to P3 in `promises.md` are stronger than in 0.3.0. Three sentences are narrower:
+
+| Sentence | Verdict |
+|---|---|
+| COMMIT validates every "data error" | No change of behavior: 0.3.0 had the same exceptions in `transactions.md`. |
+| A read-only transaction gets 40001 for a reassigned name | **Weaker than 0.3.0**, as the recorded cost of [K35](bug-k35-name-later-than-snapshot.md): a table created after the snapshot now gives 40001, where 0.3.0 returned no rows. The page omitted that case, and now says "introduced or reassigned". |
+| A client needs a socket timeout "and" keepalive, formerly "or" | Advice on clients. No behavior of the server changed with it. |
+
+Nobody else has reviewed the two repaired tests.
