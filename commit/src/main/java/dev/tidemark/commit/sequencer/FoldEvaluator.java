@@ -269,7 +269,8 @@ final class FoldEvaluator {
                 current = advanceCachedRead(key, request, catalog, timestamp, budgets);
             }
             if (current == null) {
-                List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
+                List<Update> updates = tail.selectUpdates(
+                        spec, (key == null ? spec : key).condition(), table, request.readTimestamp(), budgets.scan());
                 if (updateCount == 0 && !updates.isEmpty()) {
                     recordConflict(table, updates);
                 }
@@ -337,7 +338,11 @@ final class FoldEvaluator {
             return null;
         }
         List<Update> updates = tail.selectUpdates(
-                entry.result().spec(), catalog.getTable(key.tableId()), entry.timestamp(), budgets.scan());
+                entry.result().spec(),
+                key.condition(),
+                catalog.getTable(key.tableId()),
+                entry.timestamp(),
+                budgets.scan());
         return reducedReads.advanceRead(
                 key, entry.result(), entry.timestamp(), updates, timestamp - 1, catalog, budgets.scan());
     }

@@ -9,6 +9,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.operator.OrderedPrefix;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.catalog.Catalog;
@@ -119,6 +120,7 @@ final class QueueHeadCache {
     private final class Entry {
         private final TableDefinition table;
         private final long catalogVersion;
+        private final KeyCondition selection;
         private final ReadSpec read;
         private final boolean isWholeSelection;
 
@@ -133,6 +135,7 @@ final class QueueHeadCache {
         Entry(ReadSpec hint, QueueHead.Refill refill, Catalog catalog, long timestamp) {
             table = catalog.getTable(hint.tableId());
             catalogVersion = catalog.version();
+            selection = hint.condition();
             read = refill.read();
             isWholeSelection = refill.isWholeSelection();
             order = new RowOrder(OrderedPrefix.getReduction(hint).order());
@@ -145,7 +148,7 @@ final class QueueHeadCache {
         boolean advance(long lastTimestamp, WorkBudget scanBudget) {
             List<Update> updates;
             try {
-                updates = Cursors.consolidate(tail.selectUpdates(read, table, timestamp, scanBudget));
+                updates = Cursors.consolidate(tail.selectUpdates(read, selection, table, timestamp, scanBudget));
             } catch (TooLargeException _) {
                 return false;
             }

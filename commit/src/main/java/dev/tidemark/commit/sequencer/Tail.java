@@ -182,6 +182,19 @@ final class Tail {
      * @param scanBudget bounds the changes that it examines, and so the time for which it delays other commits
      */
     List<Update> selectUpdates(ReadSpec spec, TableDefinition definition, long afterTimestamp, WorkBudget scanBudget) {
+        return selectUpdates(spec, spec.condition(), definition, afterTimestamp, scanBudget);
+    }
+
+    /**
+     * The same, but examines the changes that satisfy {@code searchCondition}, which that of {@code spec} must imply. A range
+     * within one group of rows thus costs the changes of that group, and not those of the table.
+     */
+    List<Update> selectUpdates(
+            ReadSpec spec,
+            KeyCondition searchCondition,
+            TableDefinition definition,
+            long afterTimestamp,
+            WorkBudget scanBudget) {
         TableTail table = getTable(spec.tableId());
         if (lacksChanges(spec, definition, afterTimestamp)) {
             throw new TooLargeException();
@@ -190,12 +203,16 @@ final class Tail {
             return List.of();
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        return scanBudget.run(() -> selectRetainedUpdates(spec, definition, minSequence, scanBudget));
+        return scanBudget.run(() -> selectRetainedUpdates(spec, searchCondition, definition, minSequence, scanBudget));
     }
 
     private List<Update> selectRetainedUpdates(
-            ReadSpec spec, TableDefinition definition, long minSequence, WorkBudget scanBudget) {
-        Set<Bytes> keys = findKeysByEquality(spec.condition(), definition, minSequence, scanBudget);
+            ReadSpec spec,
+            KeyCondition searchCondition,
+            TableDefinition definition,
+            long minSequence,
+            WorkBudget scanBudget) {
+        Set<Bytes> keys = findKeysByEquality(searchCondition, definition, minSequence, scanBudget);
         if (keys != null) {
             return lookUp(spec, keys, minSequence, Updates.findPrimaryKeys(spec, definition) != null);
         }
