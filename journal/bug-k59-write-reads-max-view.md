@@ -21,3 +21,18 @@ many partitions or a simulated worker. The bound now applies to the limit.
 
 **Test.** `CommitScenarioTest.writesThatReadAnAggregateAreFoldedAfterManyInserts`, and `ContendedWriteProgressTest.writesThatReadMaximumViewCommitInOneAttempt`,
 in which all 512 sessions got a mismatch before the fix.
+
+## Many groups
+
+**Found by** a developer, a model, while measuring the cost of the fixes. After the first fix, `settle_with_max` of the `dispatch` workload still ran at 213 to 325 commits/s with 512 sessions.
+The tester's script has three accounts, and the workload has thousands.
+
+**Cause.** With an index on the group and the id, the read of a maximum is a range of that index. The tail finds changes by equality only, so the fold scanned all changes of the table since
+its snapshot. The cache helped only the few busy groups.
+
+**Fix.** The search uses the equality of the read's hint, and the range filters its result. Keys cannot be decoded, so the tail cannot derive that equality from the range.
+With three nodes on 32 cores, alternately, 0.3.0 ran at 210, 153 and 750 commits/s, and the fix at 6,739, 5,901 and 4,827.
+
+**Cost.** Such reads take one of the tail's 16 indexes. `claim_task` ran at 7,729, 10,277 and 10,659 commits/s on 0.3.0, and at 10,095, 10,060 and 9,082 with the fix.
+
+**Test.** `GroupMaximumFoldTest`, in which four of five writes needed a second attempt without the fix.
