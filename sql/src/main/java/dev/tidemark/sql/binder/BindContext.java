@@ -123,6 +123,10 @@ public final class BindContext {
         starColumnIds.set(column.index());
     }
 
+    boolean isStarColumn(Expression.Column column) {
+        return starColumnIds.get(column.index());
+    }
+
     /** Records that a name stands for {@code column}, and returns it. */
     Expression.Column noteReference(Expression.Column column) {
         referencedColumnIds.set(column.index());

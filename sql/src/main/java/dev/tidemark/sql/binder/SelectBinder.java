@@ -154,8 +154,10 @@ final class SelectBinder {
         BitSet readIds = ColumnSets.collectIds(outputs);
         deferred.listSetFunctions().forEach(call -> readIds.or(ColumnSets.collectIds(call.arguments())));
         // The selected columns break ties, so the choice does not depend on which of them an enclosing query reads.
+        // Where keys will follow them, those of a * are left out, because ADD COLUMN extends it.
+        boolean omitsStars = context.getPlanning().breaksTiesByKey();
         List<Column> selected = Relations.getOutputs(groups.relation()).stream()
-                .filter(column -> readIds.get(column.index()))
+                .filter(column -> readIds.get(column.index()) && !(omitsStars && context.isStarColumn(column)))
                 .toList();
         relation = Relations.keepFirstRow(
                 groups.relation(),

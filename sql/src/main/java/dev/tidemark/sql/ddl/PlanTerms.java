@@ -4,16 +4,22 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.function.WindowFunctions;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,14 +50,24 @@ public final class PlanTerms {
     /** The stored columns below each term that has at most {@link #MAX_OPERAND_COLUMN_COUNT}, in the order of its operands. */
     private final Map<Object, List<StoredColumn>> columnsByTerm = new LinkedHashMap<>();
 
+    /** Whether a column yields no term where a projection, a union or a window only passes it on. */
+    private final boolean ignoresPassedColumns;
+
+    /** The arrays that can be the partition of a window, by their terms. */
+    private final Map<Object, WindowPartition> partitionsByTerm = new HashMap<>();
+
+    /** {@code operandTerm} stands for the sort keys and the arguments of the window functions. */
+    private record WindowPartition(Object operandTerm, List<Object> passedColumns) {}
+
     /** The column at {@code position} of the table {@code tableId}. */
     record StoredColumn(int tableId, int position) {}
 
     PlanTerms(ViewDefinition view) {
-        this(view.plan());
+        this(view.plan(), false);
     }
 
-    private PlanTerms(Plan original) {
+    private PlanTerms(Plan original, boolean ignoresPassedColumns) {
+        this.ignoresPassedColumns = ignoresPassedColumns;
         Plan plan = normalizeCasts(original);
         addSubplan(plan);
         List<Object> outputs = addPlan(plan);
@@ -63,8 +79,8 @@ public final class PlanTerms {
 
     /** Returns whether two plans of one text have the same terms, apart from their outputs if a {@code *} has changed their number. */
     public static boolean haveSameTerms(Plan first, Plan second) {
-        PlanTerms left = new PlanTerms(first);
-        PlanTerms right = new PlanTerms(second);
+        PlanTerms left = new PlanTerms(first, true);
+        PlanTerms right = new PlanTerms(second, true);
         return first.types().size() == second.types().size()
                 ? left.countDifferences(right) == 0
                 : Sets.union(left.outputTerms, right.outputTerms)
@@ -135,7 +151,16 @@ public final class PlanTerms {
             case Plan.ViewScan scan ->
                 addFilter(scan.filter(), appendColumns(columns.subList(0, scan.groupWidth()), width, "view", columns));
             case Plan.Filter filter -> addFilter(filter.predicate(), columns);
-            case Plan.Project project -> addExpressions(project.expressions(), columns);
+            case Plan.Project project -> passExpressions(project.expressions(), columns);
+            case Plan.FlatMap window
+            when findPartition(window, columns) instanceof WindowPartition partition ->
+                appendColumns(
+                        Relations.concat(columns, partition.passedColumns()),
+                        width,
+                        window.function(),
+                        Relations.concat(
+                                List.of(partition.operandTerm()),
+                                addExpressions(skipFirst(window.arguments()), columns)));
             case Plan.FlatMap flatMap ->
                 appendColumns(columns, width, flatMap.function(), addExpressions(flatMap.arguments(), columns));
             case Plan.Join join -> {
@@ -170,13 +195,64 @@ public final class PlanTerms {
 
     /** The optimizer splits a scan with an OR into a union of scans with the same columns. */
     private Object addUnion(List<Object> inputs) {
-        return Set.copyOf(inputs).size() == 1 ? inputs.getFirst() : addTerm("union", inputs);
+        if (Set.copyOf(inputs).size() == 1) {
+            return inputs.getFirst();
+        }
+        return ignoresPassedColumns ? hashTerm("union", inputs) : addTerm("union", inputs);
     }
 
     /** The result stands for the arguments alone, because releases differ in how they order and filter those. */
     private Object addAggregate(AggregateCall call, List<Object> columns) {
+        List<Expression> fields = ignoresPassedColumns && call.function().equals("array_agg")
+                ? listFields(call.arguments().getFirst())
+                : List.of();
+        if (!fields.isEmpty()) {
+            WindowPartition partition =
+                    addPartition(fields, passExpressions(skipFirst(call.getOperands()), columns), columns);
+            // Any other reader than a window depends on the passed columns too.
+            Object term = hashTerm("array", List.of(partition));
+            partitionsByTerm.put(term, partition);
+            return term;
+        }
         addTerm("operands of " + call.function(), addExpressions(call.getOperands(), columns));
         return addTerm(call.function(), addExpressions(call.arguments(), columns));
+    }
+
+    /** An array of constants is not sorted, so {@code order} counts only for the {@code fields} that read columns. */
+    private WindowPartition addPartition(List<Expression> fields, List<Object> order, List<Object> columns) {
+        List<Expression> operands = skipFirst(fields);
+        boolean readsColumns = !ColumnSets.collectIds(operands).isEmpty();
+        return new WindowPartition(
+                addTerm(
+                        "partition",
+                        Relations.concat(addExpressions(operands, columns), readsColumns ? order : List.of())),
+                passExpressions(listFields(fields.getFirst()), columns).stream()
+                        .map(column -> hashTerm("passed", List.of(column, order)))
+                        .toList());
+    }
+
+    private @Nullable WindowPartition findPartition(Plan.FlatMap flatMap, List<Object> columns) {
+        return flatMap.function().equals(WindowFunctions.FUNCTION)
+                        && flatMap.arguments().getFirst() instanceof Expression.Column array
+                ? partitionsByTerm.get(columns.get(array.index()))
+                : null;
+    }
+
+    /** Returns the fields of a record constructor, also if it was folded into a constant. Any other value is its own only field. */
+    private static List<Expression> listFields(Expression value) {
+        return switch (value) {
+            case Expression.Tuple tuple -> tuple.elements();
+            case Expression.Constant constant
+            when constant.value() instanceof Row row ->
+                Arrays.stream(row.getValues())
+                        .<Expression>map(field -> new Expression.Constant(field, SqlType.UNKNOWN))
+                        .toList();
+            default -> List.of(value);
+        };
+    }
+
+    private static List<Expression> skipFirst(List<Expression> expressions) {
+        return expressions.subList(1, expressions.size());
     }
 
     /** Extends {@code columns} to {@code width} by results of {@code operation}. */
@@ -191,6 +267,16 @@ public final class PlanTerms {
     private List<Object> addFilter(@Nullable Expression filter, List<Object> columns) {
         addExpressions(Expressions.splitConjuncts(filter), columns);
         return columns;
+    }
+
+    /** As {@link #addExpressions}, for an operator that only outputs their values. */
+    private List<Object> passExpressions(List<Expression> expressions, List<Object> columns) {
+        return expressions.stream()
+                .map(Expressions::stripRelabeling)
+                .map(expression -> ignoresPassedColumns && expression instanceof Expression.Column column
+                        ? columns.get(column.index())
+                        : addExpression(expression, columns))
+                .toList();
     }
 
     private List<Object> addExpressions(List<Expression> expressions, List<Object> columns) {

@@ -34,6 +34,7 @@ public final class PlanningContext {
     private int nextColumnId;
     private long stepCount;
     private int nestingDepth;
+    private boolean breaksTiesByKey;
 
     /** The catalog that defines the view fragments among the scans. */
     private Catalog viewCatalog = Catalog.INITIAL;
@@ -43,6 +44,15 @@ public final class PlanningContext {
 
     public Set<FromNode.TableFunction> getDirectCalls() {
         return directCalls;
+    }
+
+    /** Makes {@link Repeatability#breakAllTies} use keys instead of all columns, so that an added column changes no choice of rows. */
+    public void enableTieBreakingByKey() {
+        breaksTiesByKey = true;
+    }
+
+    public boolean breaksTiesByKey() {
+        return breaksTiesByKey;
     }
 
     public Catalog getViewCatalog() {

@@ -25,12 +25,25 @@ public final class Repeatability {
 
     /** Gives every LIMIT in the tree a total order. */
     public static Relation breakAllTies(PlanningContext context, Relation relation) {
-        return mapLimits(
-                orderLimits(context, relation),
-                topK -> withInput(
-                        topK,
-                        new RowOrders.Ordered(
-                                topK.input(), breakTies(topK.order(), Relations.getOutputs(topK.input())))));
+        return mapLimits(orderLimits(context, relation), topK -> {
+            RowOrders.Ordered input = deriveTieBreakers(context, topK.input());
+            return withInput(
+                    topK,
+                    new RowOrders.Ordered(input.relation(), AggregateCall.appendOrder(topK.order(), input.order())));
+        });
+    }
+
+    private static RowOrders.Ordered deriveTieBreakers(PlanningContext context, Relation input) {
+        List<Column> columns = Relations.getOutputs(input);
+        if (!context.breaksTiesByKey()) {
+            return new RowOrders.Ordered(input, Relations.createOrder(columns));
+        }
+        RowOrders.Ordered rows = RowOrders.deriveKeyOrder(context, input);
+        // An input without keys has at most one row, but RelationValidator requires an order.
+        return rows.order().isEmpty()
+                ? new RowOrders.Ordered(
+                        input, Relations.createOrder(columns.stream().limit(1).toList()))
+                : rows;
     }
 
     /** States the order of each LIMIT that relies on the order in which its rows arrive, before anything breaks its ties by value. */

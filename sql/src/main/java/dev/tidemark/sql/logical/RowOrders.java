@@ -30,6 +30,9 @@ public final class RowOrders {
 
     private final PlanningContext context;
 
+    /** Whether a total order also tells the identical rows of a view fragment apart, which takes an aggregate over all of them. */
+    private final boolean numbersDuplicates;
+
     /** What a statement says about the order of a relation's rows. */
     public enum Kind {
         UNSPECIFIED,
@@ -43,7 +46,12 @@ public final class RowOrders {
     public record Ordered(Relation relation, List<AggregateCall.Ordering> order) {}
 
     public RowOrders(PlanningContext context) {
+        this(context, true);
+    }
+
+    private RowOrders(PlanningContext context, boolean numbersDuplicates) {
         this.context = context;
+        this.numbersDuplicates = numbersDuplicates;
     }
 
     public static Kind getKind(Relation relation) {
@@ -137,6 +145,11 @@ public final class RowOrders {
         return derive(relation, true);
     }
 
+    /** As {@link #deriveTotalOrder}, except that identical rows may tie. */
+    static Ordered deriveKeyOrder(PlanningContext context, Relation relation) {
+        return new RowOrders(context, false).deriveTotalOrder(relation);
+    }
+
     /** Returns {@code relation} with the record {@code identity}, which differs between any two rows and is the same in every evaluation. */
     public Relation addRowIdentity(Relation relation, Column identity) {
         Ordered rows = deriveTotalOrder(relation);
@@ -152,8 +165,8 @@ public final class RowOrders {
             return new Ordered(relation, List.of());
         }
         return switch (relation) {
-            case Relation.Scan scan ->
-                context.findKey(scan) instanceof List<Column> key ? orderBy(scan, key) : numberDuplicates(scan);
+            case Relation.Scan scan when context.findKey(scan) instanceof List<Column> key -> orderBy(scan, key);
+            case Relation.Scan scan -> numbersDuplicates ? numberDuplicates(scan) : orderBy(scan, scan.columns());
             case Relation.Input _, Relation.SystemScan _ -> {
                 Column number = context.createColumn(SqlType.INT8);
                 yield orderBy(new Relation.Ordinal(relation, null, number), List.of(number));

@@ -118,6 +118,7 @@ final class DataStatementPlanner {
                         explain.analyze());
             }
             case DataStatement.Subscribe subscribe -> {
+                context.getPlanning().enableTieBreakingByKey();
                 BoundQuery query = binder.bindQuery(subscribe.query());
                 columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
                 // A resumed subscription must break ties as the first one did, whatever the join order is by then.

@@ -1,19 +1,19 @@
 package dev.tidemark.systemtests.sql;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -249,6 +249,13 @@ class CatalogChangeTest extends ThreeNodeFixture {
             SELECT * FROM routes ORDER BY dock LIMIT 5 | ALTER TABLE routes ADD x int | false
             SELECT id, row_number() OVER (ORDER BY dock) FROM routes | ALTER TABLE routes ADD x int, DROP lane | false
             SELECT * FROM routes UNION ALL SELECT * FROM routes WHERE dock > 1 | ALTER TABLE routes ADD x int | false
+            SELECT id, n FROM (SELECT *, row_number() OVER (ORDER BY dock) AS n FROM routes) r | ALTER TABLE routes ADD x int | false
+            SELECT * FROM (SELECT *, rank() OVER (PARTITION BY id) FROM trucks) t, routes | ALTER TABLE trucks ADD x int | false
+            SELECT t.id FROM (SELECT DISTINCT ON (id) * FROM trucks) t, routes | ALTER TABLE trucks ADD x int | false
+            SELECT id FROM (SELECT * FROM routes UNION ALL SELECT * FROM routes WHERE dock > 1 LIMIT 5) r | ALTER TABLE routes ADD x int | false
+            SELECT d FROM (SELECT *, rank() OVER (ORDER BY id) FROM routes) r (a, b, c, d) | ALTER TABLE routes ADD x bigint | true
+            SELECT count(*) FROM (SELECT DISTINCT *, rank() OVER (ORDER BY id) FROM routes) r | ALTER TABLE routes ADD x int | true
+            SELECT id FROM (SELECT *, -id FROM routes ORDER BY 4 LIMIT 5) r | ALTER TABLE routes ADD x int | true
             """)
     void subscriptionEndsOnlyIfItsTextGetsAnotherMeaning(String query, String changes, boolean ends)
             throws SQLException {
@@ -308,15 +315,24 @@ class CatalogChangeTest extends ThreeNodeFixture {
         }
     }
 
+    /** A subscription that runs across ADD COLUMN keeps its plan, while its resumption gets a new one. */
     @Test
-    void subscriptionToAWindowOverAllColumnsOutlastsAnAddedColumn() throws Exception {
-        expectFailure(
-                "K255",
-                () -> assertThatCode(() -> subscriptionEndsOnlyIfItsTextGetsAnotherMeaning(
-                                "SELECT id, n FROM (SELECT *, row_number() OVER (ORDER BY dock) AS n FROM routes) r",
-                                "ALTER TABLE routes ADD x int",
-                                false))
-                        .doesNotThrowAnyException());
+    void addedColumnBreaksNoTieOfASubscription() throws SQLException {
+        executeAll(
+                session,
+                "CREATE TABLE ramps (id int)",
+                "INSERT INTO ramps VALUES (1), (1)",
+                "CREATE TABLE doors AS SELECT generate_series(1, 2) AS door");
+        String subscription = """
+                SUBSCRIBE (SELECT * FROM (SELECT * FROM ramps UNION ALL SELECT * FROM ramps WHERE id > 1) b, doors
+                  ORDER BY id LIMIT 2) AS OF %1$d UP TO %1$d""";
+        List<List<String>> earlierRows = listRows(session, subscription.formatted(readLatestTimestamp(session)));
+
+        executeAll(session, "ALTER TABLE ramps ADD x float8", "UPDATE ramps SET x = random()");
+
+        assertThat(listRows(session, subscription.formatted(readLatestTimestamp(session))))
+                .map(List::getLast)
+                .containsExactlyInAnyOrderElementsOf(Lists.transform(earlierRows, List::getLast));
     }
 
     private void assertFails(String sql, String sqlState) {
