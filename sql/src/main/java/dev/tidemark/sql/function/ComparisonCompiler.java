@@ -68,10 +68,20 @@ final class ComparisonCompiler {
         Evaluator array = ExpressionCompiler.compile(comparison.array());
         IntPredicate test = createOrderTest(comparison.operator());
         boolean comparesNulls = comparison.operator() == ComparisonOperator.NOT_DISTINCT;
+        SortedArraySearch search = comparison.operator() == ComparisonOperator.EQUAL
+                        && !Expressions.containsNode(comparison.array(), Expression.Column.class::isInstance)
+                ? new SortedArraySearch()
+                : null;
         return (row, context) -> {
             Object value = left.evaluate(row, context);
+            if (search != null && search.findElements(context) instanceof Object[] sortedElements) {
+                return SortedArraySearch.searchValue(sortedElements, value);
+            }
             if (!(array.evaluate(row, context) instanceof Row elements)) {
                 return null;
+            }
+            if (search != null && elements.getWidth() >= SortedArraySearch.MIN_ELEMENT_COUNT) {
+                return SortedArraySearch.searchValue(search.sortElements(elements, context), value);
             }
             Boolean result = false;
             for (Object element : elements.getValues()) {

@@ -9,6 +9,8 @@ import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +50,50 @@ class LargeQueryTest extends ThreeNodeFixture {
         assertThat(copied.toString().lines().toList()).isEqualTo(expected);
         assertThat(listRows(connection, query).stream().map(List::getFirst).toList())
                 .isEqualTo(expected);
+    }
+
+    /** The timeout only ends a statement that makes no progress. */
+    @Test
+    void indexLookUpOfALongListCompletes() throws SQLException {
+        try (Connection reader = cluster.connect();
+                PreparedStatement query = reader.prepareStatement("SELECT count(*) FROM lots WHERE code = ANY (?)")) {
+            executeAll(
+                    reader,
+                    "CREATE TABLE lots (id int PRIMARY KEY, code int)",
+                    "CREATE INDEX ON lots (code)",
+                    "INSERT INTO lots SELECT n, 100 * n FROM generate_series(1, 3000) n",
+                    "SET statement_timeout = '2min'");
+            query.setObject(1, IntStream.rangeClosed(1, 200_000).toArray());
+            try (ResultSet rows = query.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getLong(1)).isEqualTo(2000);
+            }
+        }
+    }
+
+    /** The timeout only ends a statement that searches the whole array for each row. */
+    @Test
+    void comparisonWithALongArrayParameterCompletes() throws SQLException {
+        try (Connection reader = cluster.connect();
+                PreparedStatement query = reader.prepareStatement("""
+                        SELECT count(*) FILTER (WHERE is_listed), count(*) FILTER (WHERE NOT is_listed)
+                        FROM (SELECT nullif(n, 2) = ANY (?) AS is_listed FROM generate_series(1, 500000) n) q""")) {
+            executeAll(reader, "SET statement_timeout = '2min'");
+            Integer[] values = IntStream.range(0, 200_000)
+                    .mapToObj(index -> 400_000 - 2 * index)
+                    .toArray(Integer[]::new);
+            assertThat(readCounts(query, values)).containsExactly(199_999L, 300_000L);
+            values[0] = null;
+            assertThat(readCounts(query, values)).containsExactly(199_998L, 0L);
+        }
+    }
+
+    private static List<Long> readCounts(PreparedStatement query, Integer[] values) throws SQLException {
+        query.setArray(1, query.getConnection().createArrayOf("int4", values));
+        try (ResultSet rows = query.executeQuery()) {
+            assertThat(rows.next()).isTrue();
+            return List.of(rows.getLong(1), rows.getLong(2));
+        }
     }
 
     @Test

@@ -73,6 +73,10 @@ final class Page {
         timeExceeded = false;
     }
 
+    void extendTimeSlice(long durationNanos) {
+        deadlineNanos += durationNanos;
+    }
+
     /** Accounts for one entry that the caller is about to examine. Returns false if it must leave it to the next page. */
     boolean tryVisit() {
         if (isExhausted()) {

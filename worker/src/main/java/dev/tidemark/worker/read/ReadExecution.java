@@ -5,6 +5,8 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayDeque;
@@ -25,6 +27,12 @@ final class ReadExecution {
 
     /** About a millisecond. */
     private static final int MAX_INLINE_STEP_COUNT = 100_000;
+
+    /** Each page receives and sorts all keys of its read, so its time slice is multiplied by their number divided by this. */
+    private static final int KEYS_PER_TIME_SLICE = 4096;
+
+    /** Keeps a page well within {@link WorkerProtocol#READ_TIMEOUT_MILLIS}. */
+    private static final int MAX_TIME_SLICE_FACTOR = 100;
 
     private final ReplicaLookup replicas;
     private final WorkerProtocol.ReadRequest request;
@@ -63,7 +71,8 @@ final class ReadExecution {
 
     /** Reads for about {@code durationNanos}, and returns whether more time would add nothing to the page. */
     boolean runTimeSlice(long durationNanos) {
-        page.startTimeSlice(durationNanos);
+        page.startTimeSlice(
+                durationNanos * Math.clamp(countKeys(request.spec()) / KEYS_PER_TIME_SLICE, 1, MAX_TIME_SLICE_FACTOR));
         long oldestTimestamp = Objects.requireNonNullElse(request.afterTimestamp(), request.timestamp());
         while (!unfinished.isEmpty() && !page.isExhausted()) {
             WorkerProtocol.PartitionCursor cursor = unfinished.removeFirst();
@@ -82,6 +91,15 @@ final class ReadExecution {
             }
         }
         return unfinished.isEmpty() || page.isFull();
+    }
+
+    private static int countKeys(ReadSpec spec) {
+        ReadSpec.StoredAccumulation stored = ReadPathSelector.findStoredAccumulation(spec);
+        return countKeys(spec.condition()) + (stored == null ? 0 : countKeys(stored.condition()));
+    }
+
+    static int countKeys(KeyCondition condition) {
+        return condition instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
     }
 
     /**
@@ -134,7 +152,7 @@ final class ReadExecution {
 
     private @Nullable PageToken readSnapshot(PartitionReplica replica, StoredTable table, @Nullable PageToken token) {
         long timestamp = request.timestamp();
-        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, timestamp, token);
+        ReadPath path = findPath(replica, table, timestamp, token);
         if (token != null && token.indexRemainder() != null && (path == null || path.source() == table)) {
             if (trace != null) {
                 // The positions of a trace stand for all selected rows between them.
@@ -155,9 +173,20 @@ final class ReadExecution {
 
     private ReadPath selectPath(
             PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
-        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, request.timestamp(), token);
+        ReadPath path = findPath(replica, table, timestamp, token);
         if (path == null) {
             throw createMissingSourceError();
+        }
+        return path;
+    }
+
+    /** The next page repeats this work, so a pool's time slice excludes it. Otherwise many keys would leave no time for rows. */
+    private @Nullable ReadPath findPath(
+            PartitionReplica replica, StoredTable table, long timestamp, @Nullable PageToken token) {
+        long startNanos = isInline ? 0 : System.nanoTime();
+        ReadPath path = pathSelector.selectPath(table, replica.getPartition(), timestamp, request.timestamp(), token);
+        if (!isInline) {
+            page.extendTimeSlice(System.nanoTime() - startNanos);
         }
         return path;
     }

@@ -11,7 +11,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
-import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.worker.partition.BackgroundPools;
@@ -218,9 +217,7 @@ public final class ReadService implements AutoCloseable {
         }
         boolean isFirstPage =
                 request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
-        int keyCount = request.spec().condition() instanceof KeyCondition.Equal equal
-                ? equal.keys().size()
-                : 0;
+        int keyCount = ReadExecution.countKeys(request.spec().condition());
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
         boolean mayContinue;
         try {
