@@ -114,6 +114,11 @@ public enum SqlState {
         return code;
     }
 
+    /** Returns whether values caused the error: a cardinality violation, a data exception or a constraint violation. */
+    public boolean isDataError() {
+        return code.startsWith("21") || code.startsWith("22") || code.startsWith("23");
+    }
+
     /** Returns whether the error guarantees that nothing was written and the same request may succeed later. */
     public boolean isRetryable() {
         return retryable;

@@ -111,9 +111,7 @@ final class ResubmittableTransaction implements Transaction {
 
     /** The digest of a COPY receives the rest of its data, which follows an invalid row but not a CopyFail. */
     private static boolean isReplayable(Statement failed, SqlState errorState) {
-        return failed.input() == null
-                ? !errorState.isRetryable()
-                : errorState.getCode().startsWith("22") || errorState.getCode().startsWith("23");
+        return failed.input() == null ? !errorState.isRetryable() : errorState.isDataError();
     }
 
     /** Returns a replay if {@code statements} got {@code error} because they repeat a block that failed in the pipeline of its COMMIT. */

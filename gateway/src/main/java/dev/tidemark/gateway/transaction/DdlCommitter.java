@@ -153,9 +153,12 @@ public final class DdlCommitter {
     }
 
     /** Throws the error of {@code report}, or returns the row count of its results from {@code startIndex} on. */
-    private static long closeResults(CommitReport report, int startIndex) {
+    private long closeResults(CommitReport report, int startIndex) {
         report.results().forEach(result -> result.rows().close());
         if (report.error() != null) {
+            if (report.errorTimestamp() != 0) {
+                resources.settings().setCommitTimestamp(report.errorTimestamp());
+            }
             throw report.error().toException();
         }
         return report.results().stream()

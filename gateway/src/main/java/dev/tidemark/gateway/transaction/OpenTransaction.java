@@ -222,6 +222,9 @@ final class OpenTransaction {
                 if (transaction.retainsStatement(statement.planner())) {
                     addBufferedBytes(statementBytes);
                 }
+                if (e.getState().isDataError() && transaction.getReadTimestamp() != 0) {
+                    resources.settings().setCommitTimestamp(transaction.getReadTimestamp());
+                }
                 throw e;
             } finally {
                 reportReadTimestamp();

@@ -43,6 +43,29 @@ class WritesBeforeDdlTest extends ProtocolFixture {
         }
     }
 
+    /** A write before DDL is evaluated before its commit, like one in a block. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO docks VALUES (1, 0); ALTER TABLE docks ADD COLUMN n int",
+                "INSERT INTO docks SELECT n, 0 FROM generate_series(1, 20000) AS n; CREATE INDEX ON docks (code)",
+                "INSERT INTO docks VALUES (1, 0); CREATE TABLE IF NOT EXISTS docks (id int)",
+                "INSERT INTO docks VALUES (3, 7); CREATE UNIQUE INDEX ON docks (code)",
+                "BEGIN; INSERT INTO docks VALUES (1, 0)",
+                "CREATE UNIQUE INDEX ON docks (code)",
+                "ALTER TABLE docks ADD CHECK (code < 7)",
+                "CREATE TABLE copied AS SELECT 1 / (code - 7) AS n FROM docks"
+            })
+    void dataErrorHoldsAtTheReportedTimestamp(String statements) {
+        assertThat(client.runQuery("INSERT INTO docks VALUES (-1, -1)")).doesNotContain("E(");
+        assertThat(observer.runQuery("INSERT INTO docks VALUES (1, 7), (2, 7)")).doesNotContain("E(");
+
+        assertThat(client.runPipeline(statements.split("; ", -1))).containsPattern("E\\((23505|23514|22012)\\)");
+
+        assertThat(observer.queryRow("SELECT count(*) FROM docks WHERE code = 7 AS OF " + client.getCommitTimestamp()))
+                .isEqualTo("2");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
