@@ -360,7 +360,8 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {}
 
         @Override
-        public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {}
+        public void recordPlanningError(
+                SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {}
 
         @Override
         public void enableAtomicMode() {}

@@ -12,6 +12,7 @@ import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import it.unimi.dsi.fastutil.objects.ReferenceArraySet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,7 +37,10 @@ final class RecordingSource implements DataSource {
     private static final int MAX_PROBE_KEY_COUNT = 16_384;
 
     /** Queries usually share a few small plans. A larger one has large literals, and is likely to be its query's own. */
-    static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
+    private static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
+
+    /** No account counts the plans of carried queries. A query with a further plan streams, and then its plan counts. */
+    private static final long MAX_QUERY_PLAN_HEAP_BYTES = 1 << 20;
 
     private final DataSource remote;
     private final Supplier<Catalog> catalog;
@@ -48,6 +52,8 @@ final class RecordingSource implements DataSource {
     private ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
 
+    private final Set<ExecutablePlan> queryPlans = new ReferenceArraySet<>();
+    private long queryPlanHeapBytes;
     private boolean inQuery;
     private boolean isReevaluating;
     /** The updates of some reads in the catch-up that is running, by key. */
@@ -125,6 +131,7 @@ final class RecordingSource implements DataSource {
         inQuery = true;
         boolean isCarried = false;
         try {
+            countQueryPlan(Objects.requireNonNull(query.getPlan()));
             // A query counts as a row, which bounds the number of those that repeat earlier reads.
             queryBudget.add(query.getContext().parameters());
             int planBytes = Objects.requireNonNull(query.getPlan()).getEncoded().getLength();
@@ -140,6 +147,16 @@ final class RecordingSource implements DataSource {
             }
             inQuery = false;
             uncarriedReads = earlierReads;
+        }
+    }
+
+    private void countQueryPlan(ExecutablePlan plan) {
+        if (!queryPlans.contains(plan)) {
+            if (queryPlanHeapBytes + plan.getHeapBytes() > MAX_QUERY_PLAN_HEAP_BYTES) {
+                throw new TooLargeException();
+            }
+            queryPlanHeapBytes += plan.getHeapBytes();
+            queryPlans.add(plan);
         }
     }
 

@@ -24,6 +24,12 @@ final class StreamedQueries {
     /** Enough for the keys of as many point queries as {@link #MAX_RETAINED_BYTES} allows. */
     private static final long MAX_EXCESS_READ_BYTES = 2 << 20;
 
+    /** The first plans are probably those that the plan cache shares. */
+    private static final long MAX_UNCOUNTED_PLAN_HEAP_BYTES = 64 << 10;
+
+    /** A query with a further plan retains only its reads. */
+    private static final long MAX_PLAN_HEAP_BYTES = 64 << 20;
+
     private static final int QUERY_OVERHEAD_BYTES = 1024;
 
     private final List<StreamedQuery> queries = new ArrayList<>(0);
@@ -31,6 +37,7 @@ final class StreamedQueries {
     private final Set<ExecutablePlan> plans = Collections.newSetFromMap(new IdentityHashMap<>(0));
     private @Nullable StreamedQuery lastAdded;
     private long retainedBytes;
+    private long planHeapBytes;
     private long readBytes;
     /** The part of {@link #readBytes} that was taken beyond the share of open transactions. */
     private long excessReadBytes;
@@ -58,10 +65,14 @@ final class StreamedQueries {
         if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && !plans.contains(plan)) {
             int planBytes = plan.getEncoded().getLength();
             queryBytes += planBytes;
-            heapBytes += planBytes > RecordingSource.MAX_UNCOUNTED_PLAN_BYTES ? plan.getHeapBytes() : planBytes;
+            planHeapBytes += plan.getHeapBytes();
+            heapBytes += planBytes + (planHeapBytes > MAX_UNCOUNTED_PLAN_HEAP_BYTES ? plan.getHeapBytes() : 0);
         }
         retainedBytes += queryBytes;
-        if (plan != null && retainedBytes <= MAX_RETAINED_BYTES && memory.mayRetain(heapBytes)) {
+        if (plan != null
+                && retainedBytes <= MAX_RETAINED_BYTES
+                && (planHeapBytes <= MAX_PLAN_HEAP_BYTES || plans.contains(plan))
+                && memory.mayRetain(heapBytes)) {
             memory.addBytes(heapBytes);
             plans.add(plan);
             queries.add(index++, new StreamedQuery(statementCount, plan, removeDecodedParameters(context)));

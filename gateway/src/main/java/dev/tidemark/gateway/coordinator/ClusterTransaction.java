@@ -138,9 +138,10 @@ final class ClusterTransaction implements Transaction {
                                 opener);
     }
 
-    private UpdateCursor runValidatedQuery(Statement statement) {
+    private UpdateCursor runValidatedQuery(Statement query) {
         Workspace current = openWorkspace();
-        ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
+        ExecutablePlan plan = query.planner().apply(current.getLive().getCatalog());
+        Statement statement = current.retainQuery(bufferedSteps.size(), query, plan);
         checkNames(statement, current.getLive().getCatalog());
         if (plan.readsTables()) {
             state.getSentResults().addQuery();
@@ -347,11 +348,10 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {
+    public void recordPlanningError(
+            SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {
         beginCall(cancellation);
-        Workspace current = openWorkspace();
-        current.getDependencies().addPlanningError(error, planner);
-        if (!CatalogDependencies.hasSameError(error, planner, current.getLive().getCatalog())) {
+        if (!openWorkspace().addPlanningError(error, planner, mayRetain)) {
             validationError = new Workspace.PlanChangedException().toError();
         }
     }

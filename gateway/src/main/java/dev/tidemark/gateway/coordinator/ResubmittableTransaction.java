@@ -156,8 +156,9 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
-    public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation) {
-        delegate.recordPlanningError(error, planner, cancellation);
+    public void recordPlanningError(
+            SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {
+        delegate.recordPlanningError(error, planner, mayRetain, cancellation);
     }
 
     @Override

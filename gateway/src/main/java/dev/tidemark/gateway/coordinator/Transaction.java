@@ -78,8 +78,13 @@ public interface Transaction extends AutoCloseable {
      */
     void lockRows(LockingClauses clauses, Cancellation cancellation);
 
-    /** Makes the commit fail with 40001 unless {@code planner} still fails with {@code error}, which the client has received. */
-    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, Cancellation cancellation);
+    /**
+     * Makes the commit fail with 40001 unless {@code planner} still fails with {@code error}, which the client has received.
+     *
+     * @param mayRetain whether there is memory to keep {@code planner}. Otherwise any later DDL fails the commit.
+     */
+    void recordPlanningError(
+            SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation);
 
     /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
     void enableAtomicMode();

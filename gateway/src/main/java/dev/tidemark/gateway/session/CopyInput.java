@@ -20,6 +20,7 @@ import dev.tidemark.sql.copy.CopyReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -40,7 +41,6 @@ final class CopyInput implements ClientInput {
     private static final int HEAP_BYTES_PER_ROW_BYTE = 3;
 
     private final MessageReader reader;
-    private final CopyReader format;
     private final Runnable interruptCheck;
     private final Queue<byte[]> chunks = new ArrayDeque<>();
     private final @Nullable Hasher hasher;
@@ -48,6 +48,9 @@ final class CopyInput implements ClientInput {
     private boolean skipped;
     /** Why the data has ended early. The client may send nothing more, so no later read waits for it. */
     private @Nullable SqlError inputError;
+
+    /** Absent after {@link #close}. */
+    private @Nullable CopyReader format;
 
     private boolean complete;
     private boolean finished;
@@ -118,9 +121,9 @@ final class CopyInput implements ClientInput {
             } else if ((chunks.isEmpty() ? receiveChunk() : chunks.remove()) instanceof byte[] chunk) {
                 unparsed = ByteBuffer.wrap(chunk);
             } else {
-                format.finishInput(collector);
+                Objects.requireNonNull(format).finishInput(collector);
                 finished = true;
-                parserMemory.close();
+                close();
             }
         }
         return batch;
@@ -135,12 +138,15 @@ final class CopyInput implements ClientInput {
         if (missingBytes > 0) {
             parserMemory.acquireBytes(missingBytes);
         }
-        format.readChunk(unparsed.array(), unparsed.position(), length, collector);
+        Objects.requireNonNull(format).readChunk(unparsed.array(), unparsed.position(), length, collector);
         unparsed.position(unparsed.position() + length);
     }
 
+    /** Frees the buffers, because the transaction keeps this object with its statement, and counts none of them. */
     @Override
     public void close() {
+        format = null;
+        unparsed = ByteBuffer.allocate(0);
         parserMemory.close();
         chunks.clear();
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -31,7 +30,6 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTransaction {
     private static final int MAX_UNCOUNTED_TEXT_LENGTH = 8 << 10;
+    private static final int MAX_PLANNING_ERROR_BYTES = 8 << 20;
+
+    /** The most that a parse tree and a plan take for each character of their text. */
+    private static final long BYTES_PER_CHARACTER = 50;
 
     private final SessionResources resources;
     private final Transaction transaction;
@@ -51,7 +53,7 @@ final class OpenTransaction {
     private boolean locking;
     private boolean hasOnlyPointAccess = true;
     private long bufferedBytes;
-    private @Nullable Set<String> countedTexts;
+    private long planningErrorBytes;
     private @Nullable SqlError fatalError;
     private int referenceCount = 1;
 
@@ -97,20 +99,14 @@ final class OpenTransaction {
         transaction.expectDdl();
     }
 
+    /** Counts a long {@code text} if the coordinator keeps its statement. */
     void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
-        transaction.recordPlanningError(error, planner, getCancellation());
-        countRetainedText(planner, text, parseTreeBytes);
-    }
-
-    /** Counts a long {@code text} if the coordinator keeps its statement. All executions of a prepared statement share one. */
-    private void countRetainedText(Function<Catalog, ?> planner, String text, long parseTreeBytes) {
-        if (text.length() > MAX_UNCOUNTED_TEXT_LENGTH && transaction.retainsStatement(planner)) {
-            if (countedTexts == null) {
-                countedTexts = Sets.newIdentityHashSet();
-            }
-            if (countedTexts.add(text)) {
-                addBufferedBytes(text.length() + parseTreeBytes);
-            }
+        long statementBytes = text.length() > MAX_UNCOUNTED_TEXT_LENGTH ? text.length() + parseTreeBytes : 0;
+        boolean mayRetain = planningErrorBytes + statementBytes <= MAX_PLANNING_ERROR_BYTES;
+        transaction.recordPlanningError(error, planner, mayRetain, getCancellation());
+        if (mayRetain && transaction.retainsStatement(planner)) {
+            planningErrorBytes += statementBytes;
+            addBufferedBytes(statementBytes);
         }
     }
 
@@ -122,6 +118,7 @@ final class OpenTransaction {
         locking = true;
         runPlannedRead(
                 clauses::planReads,
+                "",
                 () -> runAdmitted(Phase.READING, resources.admission().statements(), () -> {
                     transaction.lockRows(clauses, getCancellation());
                     return clauses;
@@ -129,7 +126,7 @@ final class OpenTransaction {
     }
 
     /** Records an error of {@code read} that comes from {@code planner}, which may have succeeded at Bind with an older catalog. */
-    private <T> T runPlannedRead(Function<Catalog, ?> planner, Supplier<T> read) {
+    private <T> T runPlannedRead(Function<Catalog, ?> planner, String text, Supplier<T> read) {
         try {
             return resources.activity().runQuery(read);
         } catch (SqlException e) {
@@ -137,7 +134,7 @@ final class OpenTransaction {
             if (!singleQuery
                     && CatalogDependencies.hasSameError(
                             e.getError(), planner, resources.coordinator().getCatalog())) {
-                transaction.recordPlanningError(e.getError(), planner, getCancellation());
+                recordPlanningError(e.getError(), planner, text, BYTES_PER_CHARACTER * text.length());
             }
             throw e;
         }
@@ -153,11 +150,7 @@ final class OpenTransaction {
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
-        try {
-            return runPlannedRead(statement.planner(), () -> startQuery(statement));
-        } finally {
-            countRetainedText(statement.planner(), statement.digest().getText(), 0);
-        }
+        return runPlannedRead(statement.planner(), statement.digest().getText(), () -> startQuery(statement));
     }
 
     private StatementResult startQuery(Statement statement) {

@@ -133,18 +133,51 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
     }
 
+    /** The texts together exceed the limit of a session. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT missing%d, '%s' FROM sizes", "SELECT id AS c%d /* %s */ FROM sizes"})
-    void textsOfValidatedQueriesCountUntilTheirTransactionEnds(String template) throws Exception {
+    @ValueSource(
+            strings = {
+                "SELECT missing%d, '%s' FROM sizes",
+                "SELECT id AS c%d /* %s */ FROM sizes",
+                "SELECT id AS c%d /* %s */ FROM sizes WHERE id = 1"
+            })
+    void transactionDoesNotRetainAllTextsOfItsQueries(String template) throws Exception {
         executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY)", "BEGIN", "SAVEPOINT attempt");
-        for (int index = 0; index < 20; index++) {
-            assertThat(executeForOutcome(connection, template.formatted(index, "x".repeat(1_000_000))))
+        for (int index = 0; index < 60; index++) {
+            assertThat(executeForOutcome(connection, template.formatted(index, "x".repeat(3_000_000))))
                     .containsAnyOf(SUCCESS, "42703");
             executeAll(connection, "ROLLBACK TO attempt");
         }
-        assertThat(readUsedMemoryBytes()).isGreaterThan(18_000_000);
+        executeAll(connection, "INSERT INTO sizes VALUES (1)", "COMMIT");
+        await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
+    }
+
+    /** Each plan has a short encoding and 800 expressions. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "WHERE id = 1"})
+    void distinctPlansOfQueriesCountUntilTheirTransactionEnds(String clause) throws Exception {
+        executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY)", "BEGIN");
+        for (int index = 0; index < 200; index++) {
+            executeAll(connection, "SELECT id AS c%d%s FROM sizes %s".formatted(index, ", -id".repeat(400), clause));
+        }
+        assertThat(readUsedMemoryBytes()).isGreaterThan(8_000_000);
         executeAll(connection, "COMMIT");
         await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
+    }
+
+    /** The messages and the parser's copies of them together exceed the heap. */
+    @Test
+    void transactionDoesNotRetainTheBuffersOfItsCopies() throws Exception {
+        executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY)");
+        String padding = " ".repeat(3_000_000);
+        try (WireClient client = WireClient.connect(cluster.getSqlPort(1))) {
+            client.runQuery("BEGIN");
+            for (int index = 0; index < 200; index++) {
+                client.addStatements("COPY sizes FROM STDIN").addCopyData(padding + index + "\n");
+                assertThat(client.addMessage('c').sync()).endsWith("C(COPY 1) Z(T)");
+            }
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+        }
     }
 
     @Test
