@@ -119,3 +119,14 @@ P1 to P3 in `promises.md` are stronger than in 0.3.0. Three sentences are narrow
 | A client needs a socket timeout "and" keepalive, formerly "or" | Advice on clients. No behavior of the server changed with it. |
 
 Nobody else has reviewed the two repaired tests.
+
+### Other seeds, on eb34ab80
+
+| Test | Runs | Failures |
+|---|---|---|
+| Properties of `ReplicaModelTest`; `CheckpointRollbackTest`; `MergeCursorTest` | 204; 600; 120 tries | 0 |
+| `CommitSimulationTest`, seeds from 700,000 | 8,000 ordinary, 8,000 interactive, 2,000 with short pages | 0 |
+| `ViewSimulationTest`; `ViewPredicateSimulationTest`, seeds from 700,000 | 400; 400 | 0 |
+| `RandomStatementTest`, seeds from 700,000 | 150 | 3, each with the same error on 0.3.0 |
+
+Seeds 700067 and 700135 exceed the limit of 10,000 operators (54001). Seed 700023 gets 21000 under `LIMIT 0`, as PostgreSQL does without that clause.
