@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.source.ViewProgress;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -69,6 +70,34 @@ class ViewStorageTest {
 
         assertThat(queryRows(views.getView(id).plan()))
                 .containsOnlyKeys(Row.of(0L, 249L), Row.of(1L, 250L), Row.of(2L, 250L), Row.of(3L, 250L));
+    }
+
+    /** The corrections from either progress timestamp exceed the memory of the reader's buffer. */
+    @Test
+    void readDoesNotWaitForMaintenanceThatHasPassedItsTimestamp() {
+        int id = views.createView(new Plan.Aggregate(JOIN, List.of(createColumn(2)), List.of(createCall("count"))));
+        views.maintainCopies(() -> true, false);
+        moveAllRowsToGroup(7);
+        long timestamp = database.getTimestamp();
+        moveAllRowsToGroup(8);
+        views.maintainCopies(() -> true, false);
+        database.setLimits(new DataflowLimits(
+                MemoryContext.UNTRACKED, QueryExecutors.INLINE, 1 << 20, 4096, 4096, 16, 20_000, 1 << 16));
+        database.getReads().clear();
+
+        try (Dataflow dataflow = DataflowPlan.compile(views.getView(id).plan(), database.getCatalog())
+                .start(database, DataflowPlan.Mode.ONE_SHOT)) {
+            assertThat(TestPlans.addUpdates(new HashMap<>(), dataflow.hydrate(timestamp)))
+                    .containsOnlyKeys(Row.of(7L, (long) ROW_COUNT));
+        }
+        assertThat(database.getReads())
+                .filteredOn(read -> read.tableId() == SystemTables.VIEW_PROGRESS.id())
+                .hasSize(2);
+    }
+
+    private void moveAllRowsToGroup(long group) {
+        database.beginTransaction();
+        LongStream.range(0, ROW_COUNT).forEach(key -> database.upsertRow(UNINDEXED, Row.of(key, key, group, key)));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -278,14 +279,20 @@ final class MaintainedFragmentReader {
             if (progress == FAILED) {
                 return null;
             }
-            if (progress != ABSENT && progress != triedProgress) {
+            // Any later progress is further from the timestamp of the read, so waiting for it cannot help.
+            boolean isLastAttempt = progress >= timestamp;
+            if (isLastAttempt || (progress != ABSENT && progress != triedProgress)) {
                 try {
+                    CorrectedCopy stored = CorrectedCopy.ofStoredRows(readTimestamp, progress);
                     return openCorrectedRows(
-                            execution, null, CorrectedCopy.ofStoredRows(readTimestamp, progress), timestamp, rowBudget);
+                            execution, null, stored, timestamp, isLastAttempt ? Long.MAX_VALUE : rowBudget);
                 } catch (MeteredSource.BudgetExceededException _) {
+                    if (isLastAttempt) {
+                        return null;
+                    }
                     laggingProgress = progress;
                     triedProgress = progress;
-                    rowBudget *= BUDGET_GROWTH_FACTOR;
+                    rowBudget = LongMath.saturatedMultiply(rowBudget, BUDGET_GROWTH_FACTOR);
                 }
             }
             UpdateCursor computed = readTimestamp == timestamp && (definitionIsIndexed || progress == ABSENT)
