@@ -199,8 +199,7 @@ final class ClusterTransaction implements Transaction {
         beginCall(cancellation);
         Workspace current = openWorkspaceForWrites();
         removeUnanswered(current);
-        statements.stream().takeWhile(statement -> statement.input() == null).forEach(current::add);
-        current.getLive().prefetchReads();
+        current.prefetchStatements(statements);
     }
 
     @Override
@@ -215,7 +214,7 @@ final class ClusterTransaction implements Transaction {
         try {
             error = evaluateUnanswered(current, statements);
         } catch (SqlException e) {
-            error = e.getError();
+            error = Workspace.convertReadFailure(e).getError();
         }
         if (error == null) {
             hasEvaluatedLastStatements = true;
@@ -299,10 +298,7 @@ final class ClusterTransaction implements Transaction {
             result = live.getError() == null ? evaluation.get() : throwFatalError(live.getError());
         } catch (SqlException e) {
             discardChanges(current, () -> current.truncateStatements(index));
-            // Planning errors are results, so this is a worker that has already dropped a table of the plan.
-            throw e.getState() == SqlState.UNDEFINED_TABLE
-                    ? new Workspace.PlanChangedException().toError().toException()
-                    : e;
+            throw Workspace.convertReadFailure(e);
         }
         SqlError error = live.getError();
         if (error == null) {
@@ -588,7 +584,7 @@ final class ClusterTransaction implements Transaction {
     private void removeUnanswered(Workspace current) {
         LiveTransaction live = current.getLive();
         removePrefetched(current);
-        live.evaluateStatements();
+        current.evaluateStatements();
         if (live.getError() != null) {
             throwFatalError(live.getError());
         }

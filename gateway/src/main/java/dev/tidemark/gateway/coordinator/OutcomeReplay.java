@@ -139,13 +139,13 @@ public final class OutcomeReplay {
 
     /**
      * Returns the recorded result of the next statement, or null as {@link #replayStatement} does. An undone write whose rows
-     * are missing fails, so that the client rolls it back again.
+     * are missing fails, so that the client rolls it back again, unless {@code defersError}.
      */
     @Nullable
-    StatementResult answerStatement(Statement statement, LiveStatement planned) {
+    StatementResult answerStatement(Statement statement, LiveStatement planned, boolean defersError) {
         StatementOutput output = replayStatement(statement, planned);
         StatementResult result = output == null ? null : createResult(planned, output);
-        if (result != null && result.unavailableError() != null && answeredIndexes.getLast() < 0) {
+        if (!defersError && result != null && result.unavailableError() != null && answeredIndexes.getLast() < 0) {
             answeredIndexes.removeLast();
             throw result.unavailableError().toException();
         }

@@ -36,6 +36,7 @@ final class ResubmittableTransaction implements Transaction {
     private @Nullable OutcomeReplay replay;
 
     private int replayedCount;
+    private boolean hasLaterStatement;
     private @Nullable TransactionId bufferedId;
 
     ResubmittableTransaction(Services services, TransactionOptions options) {
@@ -149,7 +150,7 @@ final class ResubmittableTransaction implements Transaction {
             }
             planned = LiveStatement.createFailed(e.getError());
         }
-        StatementResult result = current.answerStatement(statement, planned);
+        StatementResult result = current.answerStatement(statement, planned, hasLaterStatement);
         return result != null
                 ? result
                 : RepeatedQuery.createResult(services, state.getOptions(), statement, cancellation);
@@ -164,6 +165,11 @@ final class ResubmittableTransaction implements Transaction {
     @Override
     public boolean retainsStatement(Function<Catalog, ?> planner) {
         return delegate.retainsStatement(planner);
+    }
+
+    @Override
+    public void setHasLaterStatement(boolean value) {
+        hasLaterStatement = value;
     }
 
     @Override
@@ -213,6 +219,7 @@ final class ResubmittableTransaction implements Transaction {
 
     @Override
     public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
+        hasLaterStatement = false;
         int endIndex = bufferedId != null ? 0 : findTransactionEnd(steps);
         TransactionId id = bufferedId != null
                 ? bufferedId

@@ -89,6 +89,12 @@ public interface Transaction extends AutoCloseable {
     /** Makes the commit report a key that another transaction took from a buffered blind write as 40001, instead of 23505. */
     void enableAtomicMode();
 
+    /**
+     * Sets whether a statement of the same pipeline waits behind the next buffered writes. If so, a resubmitted write that was undone
+     * and lacks its rows returns {@link StatementResult#unavailableError} instead of throwing it, which would skip that statement.
+     */
+    default void setHasLaterStatement(boolean value) {}
+
     /** Declares that DDL may follow the next buffered writes, and must then read their rows however many they are. */
     default void expectDdl() {}
 

@@ -163,6 +163,32 @@ final class Workspace implements TransactionHost, AutoCloseable {
         }
     }
 
+    /** Adds those of {@code next} that precede the first COPY, and reads what they will certainly read. */
+    void prefetchStatements(List<Statement> next) {
+        next.stream().takeWhile(statement -> statement.input() == null).forEach(this::add);
+        runReads(live::prefetchReads);
+    }
+
+    /** See {@link LiveTransaction#evaluateStatements}. */
+    void evaluateStatements() {
+        runReads(live::evaluateStatements);
+    }
+
+    private static void runReads(Runnable reads) {
+        try {
+            reads.run();
+        } catch (SqlException e) {
+            throw convertReadFailure(e);
+        }
+    }
+
+    /** Planning errors are results, so a {@code failure} with 42P01 is from a worker that has already dropped a table of a plan. */
+    static SqlException convertReadFailure(SqlException failure) {
+        return failure.getState() == SqlState.UNDEFINED_TABLE
+                ? new PlanChangedException().toError().toException()
+                : failure;
+    }
+
     Statement getStatement(int index) {
         return statements.get(index);
     }

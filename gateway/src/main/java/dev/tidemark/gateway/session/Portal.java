@@ -174,6 +174,10 @@ final class Portal {
         statement.pinColumns();
     }
 
+    boolean hasPinnedColumns() {
+        return columnsPinned;
+    }
+
     /** Returns the number of the session's latest savepoint when the portal started, or when it was bound if it reads that state. */
     long getSavepointNumber() {
         return savepointNumber;
@@ -205,9 +209,10 @@ final class Portal {
             savepointNumber = lastSavepointNumber;
         }
         state = State.STARTED;
-        if (description == Description.NONE) {
+        if (description == Description.NONE && statement.hasStarted()) {
             pinColumns();
         }
+        statement.markStarted();
     }
 
     /** Records that the result belongs to a transaction that has committed, so that neither a cancellation nor a limit may fail it. */

@@ -34,6 +34,7 @@ final class PreparedStatement {
     private @Nullable Long expansionBytes;
     private @Nullable HashCode textHash;
     private boolean executed;
+    private boolean started;
     private CompiledStatement compiled;
 
     /** Null until the client has been told the columns, or has relied on them. */
@@ -112,6 +113,15 @@ final class PreparedStatement {
         long bytes = executed ? 0 : getRetainedBytes();
         executed = true;
         return bytes;
+    }
+
+    /** Returns whether a portal of this statement has started, whose result may tell the client the columns. */
+    boolean hasStarted() {
+        return started;
+    }
+
+    void markStarted() {
+        started = true;
     }
 
     List<SqlType> getParameterTypes() {

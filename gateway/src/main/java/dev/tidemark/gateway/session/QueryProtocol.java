@@ -156,7 +156,7 @@ final class QueryProtocol {
     void handleExecute(FrontendMessage.Execute execute) {
         restartTimerAfterExecution();
         Portal portal = store.getPortal(execute.portalName());
-        if (!portal.awaitsDescription()) {
+        if (!portal.awaitsDescription() && portal.getStatement().hasStarted()) {
             refreshUnpinnedColumns(portal);
         }
         executePortal(portal, execute.maxRowCount(), Position.EXTENDED);
@@ -185,7 +185,7 @@ final class QueryProtocol {
         if (close.target() == Target.STATEMENT) {
             store.removeStatement(close.name());
         } else {
-            store.closePortal(close.name());
+            store.closePortalUnlessSkipped(close.name());
         }
         writer.writeSignal(Signal.CLOSE_COMPLETE);
     }

@@ -157,6 +157,9 @@ final class ResultWriter {
                 || (description == Portal.Description.IF_ROWS && columns != null)) {
             portal.pinColumns();
             writer.writeRowDescription(columns, portal.getResultFormats());
+        } else if (description == Portal.Description.NONE && !portal.hasPinnedColumns()) {
+            // The client relies on the columns of the first result from now on.
+            portal.pinColumns();
         }
     }
 

@@ -88,6 +88,7 @@ final class StatementExecutor {
         preparer.checkAllowed(portal.getPlan().parsed());
         resources.activity().startStatementTimer(machine.getStatementTimeoutMillis());
         if (portal.getState() == Portal.State.NEW) {
+            store.prepareChange(portal);
             if (affectsBoundQueries(portal.getPlan())) {
                 bindSnapshots(portal);
             }

@@ -117,6 +117,24 @@ final class StatementStore {
         portals.put(name, portal);
     }
 
+    /**
+     * Answers the queue if {@code portal} outlasts the failure of a queued statement, because it is older than the last savepoint.
+     * Such a failure must skip the message that is about to change the portal.
+     */
+    void prepareChange(Portal portal) {
+        if (machine.isInTransactionBlock() && portal.getSavepointNumber() < machine.getLastSavepointNumber()) {
+            machine.flushResults();
+        }
+    }
+
+    /** Handles a Close message. */
+    void closePortalUnlessSkipped(String name) {
+        if (portals.get(name) instanceof Portal portal) {
+            prepareChange(portal);
+            closePortal(name);
+        }
+    }
+
     void closePortal(String name) {
         Portal portal = portals.remove(name);
         if (portal != null) {

@@ -95,6 +95,10 @@ final class OpenTransaction {
         transaction.enableAtomicMode();
     }
 
+    void setHasLaterStatement(boolean value) {
+        transaction.setHasLaterStatement(value);
+    }
+
     void expectDdl() {
         transaction.expectDdl();
     }

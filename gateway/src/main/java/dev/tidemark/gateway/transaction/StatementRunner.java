@@ -131,6 +131,9 @@ final class StatementRunner {
         if (atomic && queue.hasWrites()) {
             getTransaction().enableAtomicMode();
         }
+        if (queue.hasWrites()) {
+            getTransaction().setHasLaterStatement(statements.getLast().number() < history.getStatementCount());
+        }
         if (queue.hasWrites() && getBufferedCount() == 0) {
             getTransaction().setUnorderedWrites(unorderedWrites.listWrites());
         }

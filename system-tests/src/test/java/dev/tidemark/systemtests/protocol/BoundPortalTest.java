@@ -105,6 +105,22 @@ class BoundPortalTest extends ProtocolFixture {
         assertThat(executePortal()).isEqualTo("D(1) C(SELECT 1) Z(T)");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SELECT 1 FROM t, E", "SELECT 1 FROM t, C", "SELECT 1, E", "UPDATE t SET v = 1 RETURNING v, E"})
+    void skippedMessageDoesNotChangeAPortal(String sql, char messageType) {
+        bindPortal("SET tidemark.pipeline_mode = atomic; BEGIN", sql);
+        client.runQuery("SAVEPOINT a");
+        client.addStatements(formatInsert(0));
+        if (messageType == 'E') {
+            client.addExecute("portal", 0);
+        } else {
+            client.addMessage('C', 'P', "portal");
+        }
+        assertThat(client.sync()).endsWith("E(23505) Z(E)");
+        client.runQuery("ROLLBACK TO a");
+        assertThat(executePortal()).startsWith("D(1) C(");
+    }
+
     private void bindPortal(String earlierStatements, String sql) {
         client.runQuery(earlierStatements);
         assertThat(client.addParse("statement", sql)

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,17 @@ class ResubmissionTest extends ProtocolFixture {
         assertThat(client.runPipeline(setId, LARGE_INCREMENT, "BEGIN", formatInsert(1)))
                 .isEqualTo("C(SET) E(TM004) Z(E)");
         assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @Test
+    void runsRestOfPipelineAfterAnUndoneWriteWhoseRowsAreMissing() {
+        client.runQuery(ATOMIC_MODE);
+        Function<String, String> submission = lastWrite -> client.runPipeline(
+                "BEGIN", setId, "SAVEPOINT a", INCREMENT + " RETURNING v", "ROLLBACK TO a", lastWrite, "COMMIT");
+        assertThat(submission.apply(formatInsert(1))).endsWith("C(COMMIT) Z(I)");
+        assertThat(submission.apply(formatInsert(1))).isEqualTo("C(BEGIN) C(SET) C(SAVEPOINT) E(TM001) Z(I)");
+        assertThat(submission.apply(formatInsert(2))).startsWith("C(BEGIN) C(SET) C(SAVEPOINT) E(TM002) Z(");
+        assertThat(readTable()).isEqualTo("0=0 1=0");
     }
 
     @Test
