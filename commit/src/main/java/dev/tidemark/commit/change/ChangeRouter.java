@@ -113,6 +113,20 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         });
     }
 
+    /** Frees the updates that corrections have cancelled, where those are many. Returns whether any list of updates was replaced. */
+    boolean consolidateUpdates() {
+        boolean isReplaced = false;
+        for (LiveStatement statement : statements) {
+            List<TableUpdate> previous = statement.getUpdates();
+            if (statement.consolidateUpdates()) {
+                isReplaced = true;
+                previous.forEach(update -> memory.addBytes(-estimateBytes(update)));
+                forEachUpdate(List.of(statement), update -> memory.addBytes(estimateBytes(update)));
+            }
+        }
+        return isReplaced;
+    }
+
     void startStaging() {
         if (mustStaySmall) {
             throw new TooLargeException();
@@ -149,10 +163,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                             + Limits.MAX_READABLE_WRITE_ROWS + " rows or " + Limits.MAX_READABLE_WRITE_BYTES
                             + " bytes");
         }
-        forEachUpdate(
-                removed,
-                update -> host.stageUpdate(new TableUpdate(
-                        update.tableId(), update.key(), update.row(), -update.diff(), update.isNewKey())));
+        forEachUpdate(removed, update -> host.stageUpdate(update.withDiff(-update.diff())));
     }
 
     @Override

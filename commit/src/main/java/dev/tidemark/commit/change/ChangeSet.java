@@ -2,7 +2,9 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,11 @@ sealed interface ChangeSet {
 
     /** The updates are in memory, and possibly in a stage too. Not thread-safe. */
     final class InMemory implements ChangeSet {
-        private final List<TableUpdate> updates = new ArrayList<>(2);
+        private List<TableUpdate> updates = new ArrayList<>(2);
         private boolean hasCorrections;
+
+        /** The corrections since the last {@link #consolidateUpdates}. */
+        private int correctionCount;
 
         /** Null until {@link #resolveChanges} has succeeded after the last update. */
         private @Nullable List<TableChanges> changes;
@@ -26,7 +31,22 @@ sealed interface ChangeSet {
         void addUpdate(TableUpdate update, boolean isCorrection) {
             updates.add(update);
             hasCorrections |= isCorrection;
+            correctionCount += isCorrection ? 1 : 0;
             changes = null;
+        }
+
+        /** Removes the updates that cancel each other, and returns true, if at least a third are new corrections. */
+        boolean consolidateUpdates() {
+            if (correctionCount == 0 || correctionCount < updates.size() / 3) {
+                return false;
+            }
+            Map<TableUpdate, Long> diffs = new LinkedHashMap<>();
+            updates.forEach(update -> diffs.merge(update.withDiff(0), update.diff(), Long::sum));
+            diffs.values().removeIf(diff -> diff == 0);
+            updates = new ArrayList<>(diffs.size());
+            diffs.forEach((update, diff) -> updates.add(update.withDiff(diff)));
+            correctionCount = 0;
+            return true;
         }
 
         /** Throws as {@link ChangeResolver#resolveChanges} does. */

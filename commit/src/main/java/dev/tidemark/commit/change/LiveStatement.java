@@ -358,6 +358,11 @@ public final class LiveStatement implements AutoCloseable {
         return changeSet.getUpdates();
     }
 
+    /** See {@link ChangeSet.InMemory#consolidateUpdates}. */
+    boolean consolidateUpdates() {
+        return changeSet instanceof ChangeSet.InMemory inMemory && inMemory.consolidateUpdates();
+    }
+
     /** Frees the updates, which are in the stage. */
     void releaseUpdates() {
         changeSet = new ChangeSet.Staged();

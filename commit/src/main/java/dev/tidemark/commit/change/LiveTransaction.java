@@ -274,11 +274,11 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
     public long advanceTimestamp(long newTimestamp) {
-        if (partialCatchUp == null
-                && complete
+        if (complete
                 && router.isStaged()
                 && succeededCount == statements.size()
-                && !streamedQueries.isCatchingUp()) {
+                && !streamedQueries.isCatchingUp()
+                && (router.consolidateUpdates() || partialCatchUp == null)) {
             startPartialCatchUp();
         }
         streamedQueries.beginCatchUp(statements, timestamp);

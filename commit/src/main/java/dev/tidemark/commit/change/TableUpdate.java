@@ -8,4 +8,8 @@ import dev.tidemark.core.Row;
  *
  * @param isNewKey whether the row's key is inserted by the statement, and must therefore be checked for uniqueness
  */
-public record TableUpdate(int tableId, Bytes key, Row row, long diff, boolean isNewKey) {}
+public record TableUpdate(int tableId, Bytes key, Row row, long diff, boolean isNewKey) {
+    TableUpdate withDiff(long newDiff) {
+        return new TableUpdate(tableId, key, row, newDiff, isNewKey);
+    }
+}

@@ -56,6 +56,21 @@ class LiveTransactionPropertyTest {
         });
     }
 
+    /** The earlier write has at most 6 net updates, and a catch-up adds at most 12. */
+    @Test
+    void stagedWriteFreesTheUpdatesThatCorrectionsCancel() {
+        checkSeeds(SEED_COUNT / 20, 60, scenario -> {
+            scenario.checkCatchUp();
+            scenario.failureCount += scenario.live.getError() == null ? 0 : 1;
+            if (scenario.failureCount == 0) {
+                assertThat(scenario.live.getStatements().getFirst().getUpdates())
+                        .hasSizeLessThan(24);
+            }
+            scenario.live.startStaging();
+            scenario.live.markComplete();
+        });
+    }
+
     @Test
     void writesOutsideTheReadSetDoNotChangeTheResult() {
         checkSeeds(Scenario::checkReadSet);
@@ -68,18 +83,18 @@ class LiveTransactionPropertyTest {
 
     @Test
     void smallTransactionCarriesNoRangeOfAnEarlierEvaluation() {
-        checkSeeds(SEED_COUNT / 10, Scenario::checkCarriedRanges);
+        checkSeeds(SEED_COUNT / 10, STEP_COUNT, Scenario::checkCarriedRanges);
     }
 
     private static void checkSeeds(Consumer<Scenario> check) {
-        checkSeeds(SEED_COUNT, check);
+        checkSeeds(SEED_COUNT, STEP_COUNT, check);
     }
 
-    private static void checkSeeds(int seedCount, Consumer<Scenario> check) {
+    private static void checkSeeds(int seedCount, int stepCount, Consumer<Scenario> check) {
         for (long seed = 0; seed < seedCount; seed++) {
             Scenario scenario = new Scenario(seed);
             try (LiveTransaction live = scenario.live) {
-                for (int step = 0; step < STEP_COUNT; step++) {
+                for (int step = 0; step < stepCount; step++) {
                     live.evaluateStatements();
                     check.accept(scenario);
                     scenario.views.maintainCopies(scenario.random::nextBoolean, false);
@@ -106,6 +121,9 @@ class LiveTransactionPropertyTest {
         final ExecutablePlan earlierWrite;
 
         final LiveTransaction live;
+
+        /** The steps at which {@link #live} has failed. Such a step frees no updates. */
+        int failureCount;
 
         Scenario(long seed) {
             random = new SplittableRandom(seed);

@@ -298,9 +298,24 @@ final class Workspace implements TransactionHost, AutoCloseable {
         if (timestamp > live.getTimestamp()) {
             fanOut = null;
             earlierChangeCount = state.getSource().getChangeCount();
-            live.advanceTimestamp(timestamp);
+            try {
+                live.advanceTimestamp(timestamp);
+            } catch (SqlException e) {
+                throw convertCatchUpError(e);
+            }
             hold.moveTo(timestamp);
         }
+    }
+
+    /** The statements were within their limits until concurrent writes added corrections, so a retry can succeed. */
+    private static SqlException convertCatchUpError(SqlException error) {
+        return error.getState() == SqlState.OUT_OF_MEMORY || error.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                ? SqlError.of(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access: catching up with concurrent writes exceeded a limit")
+                        .withDetail(error.getError().message())
+                        .toException()
+                : error;
     }
 
     @Override
