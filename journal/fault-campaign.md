@@ -279,3 +279,21 @@ The 20 s timeouts were clients of a gateway that had lost power; see [separate m
 history runs on seven machines verified under power losses of one node, a majority and all, as did `freight` with seven sweeps and an independent replay of 1,108 large writes.
 One of two local campaigns had a violation that needs no fault: two overlapping submissions of one block both committed, after a DELETE that both rolled back to a savepoint had
 given them different row counts. No data was wrong. The second COMMIT compared only the writes that were kept. It now fails if it undid any, because an outcome does not hold their rows.
+
+## Release 0.4.0
+
+### An independent record
+
+The independent tester of the record under faults, a model, wrote clients of the wire protocol and a checker that replays every commit on PostgreSQL 18. Its 15 runs took 5,013 s on
+3 to 7 nodes of one busy machine: seven on eb34ab80, six on cbe46d29 and two on 2d769776.
+
+| | |
+|---|---|
+| Requests | 269,252, with 114,589 acknowledged commits, 1,272 unknown outcomes (all resolved), 13,318 resubmissions, 17,188 look-ups and 1,218 resumed subscriptions |
+| Commits of note | 1,085 of DDL; 522 after a cancellation, timeout or refusal in a savepoint |
+| Faults | 116 episodes, 90 with overlapping faults: 154 kills, 100 pauses, 104 network partitions, 84 imitated power losses (31 dropped unsynced data), 11 empty and 8 old disks, 4 damaged files and 1 failed `fsync` |
+| Topology | 4 nodes added and 4 drained, 225 partition copies and 183 changes of leader |
+| Result | No lost or repeated commit, wrong row or stale read in 1,617,716 checks. 72 checks failed: 54 for K470, 12 for K402 to K405 and 1 for K471; 4 were 40001 for blind writes before DDL, and 1 was the client's mistake |
+
+The checker detected 12 of 12 corrupted records, 396 violations of release 0.3.0, and disks that ignored `fsync` for 0.3 s before a power loss. It was relaxed three times, for documented behavior.
+It did not cover security, backups, upgrades, `force-rejoin`, clock jumps, most limits, or promises of time.

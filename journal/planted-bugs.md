@@ -57,3 +57,4 @@ At a load average of 170, the unpatched `RejoinGateTest` failed once while it se
   gateway never took the path without a probe. It now waits that long, asserts that it probes nothing, and resubmits from an old and from a current snapshot.
 - **`rule-9-early-vote` halted the JVM** before the class had a result. The patch now names only the test that fails without a halt.
 - The six `view-*` patches and `queue-head-returned-row` are detected by `ViewSimulationTest`.
+- All 59 patches were detected on eb34ab80, in one run of `bin/plant-bugs`.
