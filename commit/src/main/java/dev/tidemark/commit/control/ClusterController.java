@@ -115,7 +115,8 @@ public final class ClusterController {
                 log.getTerm(),
                 lastTimestamp,
                 topology.version() > heartbeat.topologyVersion() ? topology : null,
-                truncationTimestamp,
+                // Workers retain checkpoints by the reported timestamp, so a replica must not truncate past it.
+                Math.min(truncationTimestamp, heartbeat.logTimestamp()),
                 available,
                 log.getReplicas().contains(heartbeat.node().address()),
                 collectLogTimestamps(topology, lastTimestamp));

@@ -38,7 +38,7 @@ public record Heartbeat(
      *
      * @param logId identifies the log; it changes only if all log replicas lose their disks and found a new one
      * @param topology null if the node's version is current
-     * @param truncationTimestamp the last timestamp that log replicas may discard
+     * @param truncationTimestamp the last timestamp that the node's log replica may discard
      * @param available whether every partition has a serving replica
      * @param isLogReplica whether the node is a member of the Raft group
      * @param logTimestampsByNodeId the last {@link Heartbeat#logTimestamp} of each node with the log role, or 0 if this leader has none

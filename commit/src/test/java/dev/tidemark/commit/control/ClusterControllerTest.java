@@ -115,6 +115,14 @@ class ClusterControllerTest {
     }
 
     @Test
+    void letsNoLogReplicaTruncatePastItsReportedTimestamp() {
+        SimulatedController cluster = startCluster(3, 3);
+        cluster.maxLogTimestamp = cluster.getState().lastTimestamp();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(cluster.truncationTimestamp).isEqualTo(cluster.maxLogTimestamp);
+    }
+
+    @Test
     void newLeaderKeepsTheLogUntilEveryPartitionIsServed() {
         SimulatedController cluster = startCluster(3, 3);
         cluster.leading = false;

@@ -32,6 +32,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     final Map<Integer, FakeNode> nodes = new TreeMap<>();
     boolean leading = true;
     long truncationTimestamp;
+    long maxLogTimestamp = Long.MAX_VALUE;
     long wallOffsetMicros;
     Topology proposedTopology = Topology.UNINITIALIZED;
 
@@ -241,7 +242,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                     topologyVersion,
                     statuses,
                     hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null,
-                    state.lastTimestamp()));
+                    Math.min(state.lastTimestamp(), maxLogTimestamp)));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
                 truncationTimestamp =
                         controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();

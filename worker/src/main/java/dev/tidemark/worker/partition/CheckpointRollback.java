@@ -37,16 +37,10 @@ public final class CheckpointRollback {
             return null;
         }
         RetainedCheckpoints retained = new RetainedCheckpoints(path, manifest);
-        if (!hasAllData(manifest, state)) {
-            for (Manifest earlier : retained.listCompleteManifests()) {
-                if (earlier.timestamp() <= timestamp
-                        ? isReplayable.test(earlier.timestamp())
-                        : hasAllData(earlier, state)) {
-                    retained.restoreManifest(earlier);
-                    manifest = earlier;
-                    break;
-                }
-            }
+        if (!hasAllData(manifest, state)
+                && findRetainedManifest(retained, state, isReplayable) instanceof Manifest earlier) {
+            retained.restoreManifest(earlier);
+            manifest = earlier;
         }
         if (manifest.timestamp() > timestamp && findObstacle(manifest, state) instanceof String obstacle) {
             return obstacle;
@@ -57,6 +51,22 @@ public final class CheckpointRollback {
             removeLaterVersions(path, manifest, state);
         }
         return null;
+    }
+
+    /** Returns the newest checkpoint that yields all data of {@code state}, or else the oldest that can be rolled back. */
+    private static @Nullable Manifest findRetainedManifest(
+            RetainedCheckpoints retained, ClusterState state, LongPredicate isReplayable) {
+        Manifest fallback = null;
+        for (Manifest manifest : retained.listCompleteManifests()) {
+            boolean isAhead = manifest.timestamp() > state.lastTimestamp();
+            if (isAhead ? hasAllData(manifest, state) : isReplayable.test(manifest.timestamp())) {
+                return manifest;
+            }
+            if (isAhead && findObstacle(manifest, state) == null) {
+                fallback = manifest;
+            }
+        }
+        return fallback;
     }
 
     /** Unlike {@link #findObstacle}, this also requires the outcomes whose id has a later time than their commit. */

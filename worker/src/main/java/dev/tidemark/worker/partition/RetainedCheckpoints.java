@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,11 +22,15 @@ import java.util.stream.Collectors;
  * Keeps, for each log replica, the newest checkpoint that contains only entries of that replica's log. If an override continues that log
  * alone, the partition replays it from this checkpoint, whatever the lost entries have dropped or expired.
  *
- * <p>{@code retained-NODE} is a hard link to such a manifest, and {@code ID.retained} to a run that the current manifest no longer lists.
+ * <p>It also keeps the next checkpoint, which the log replica has yet to reach, because a slow one may never reach the current checkpoint. If
+ * the replica has truncated its log past the first, the partition replays from the next one, or rolls that one back.
+ *
+ * <p>{@code retained-NODE} and {@code retained-NODE-next} are hard links to these manifests, and {@code ID.retained} to a run that the current manifest no longer lists.
  * Any thread may call {@link #replaceManifest} and {@link #advanceTo}. The other methods require that the replica is closed.
  */
 final class RetainedCheckpoints {
     private static final String MANIFEST_PREFIX = "retained-";
+    private static final String NEXT_SUFFIX = "-next";
     private static final String RUN_SUFFIX = ".retained";
 
     private final Path directory;
@@ -79,7 +84,7 @@ final class RetainedCheckpoints {
     }
 
     /**
-     * Retains the current checkpoint for each log replica that has reached it, and none for a node that {@code logTimestampsByNodeId}
+     * Advances the checkpoints of each log replica, and deletes those of a node that {@code logTimestampsByNodeId}
      * omits. It has no effect while the manifest is being replaced.
      */
     void advanceTo(Map<Integer, Long> logTimestampsByNodeId) throws IOException {
@@ -91,15 +96,10 @@ final class RetainedCheckpoints {
             boolean hasAdvanced = false;
             for (Map.Entry<Integer, Long> logReplica : logTimestampsByNodeId.entrySet()) {
                 Path link = directory.resolve(MANIFEST_PREFIX + logReplica.getKey());
+                Path nextLink = directory.resolve(link.getFileName() + NEXT_SUFFIX);
                 obsoleteLinks.remove(link);
-                Manifest retained = manifestsByLink.get(link);
-                long retainedTimestamp = retained == null ? 0 : retained.timestamp();
-                if (current.timestamp() > retainedTimestamp && current.timestamp() <= logReplica.getValue()) {
-                    Files.deleteIfExists(link);
-                    createMissingLink(link, Manifest.getFile(directory).path());
-                    manifestsByLink.put(link, current);
-                    hasAdvanced = true;
-                }
+                obsoleteLinks.remove(nextLink);
+                hasAdvanced |= advanceLinks(link, nextLink, logReplica.getValue());
             }
             if (hasAdvanced || !obsoleteLinks.isEmpty()) {
                 deleteCheckpoints(obsoleteLinks);
@@ -107,6 +107,27 @@ final class RetainedCheckpoints {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Returns whether {@code link} has advanced. */
+    private boolean advanceLinks(Path link, Path nextLink, long logTimestamp) throws IOException {
+        Manifest previous = manifestsByLink.get(link);
+        if (manifestsByLink.get(nextLink) instanceof Manifest next && next.timestamp() <= logTimestamp) {
+            if (Files.exists(nextLink)) {
+                Files.move(nextLink, link, StandardCopyOption.REPLACE_EXISTING);
+            }
+            manifestsByLink.remove(nextLink);
+            manifestsByLink.put(link, next);
+        }
+        Manifest retained = manifestsByLink.get(link);
+        if (current.timestamp() > (retained == null ? 0 : retained.timestamp())
+                && !manifestsByLink.containsKey(nextLink)) {
+            Path currentLink = current.timestamp() <= logTimestamp ? link : nextLink;
+            Files.deleteIfExists(currentLink);
+            createMissingLink(currentLink, Manifest.getFile(directory).path());
+            manifestsByLink.put(currentLink, current);
+        }
+        return manifestsByLink.get(link) != previous;
     }
 
     /** Returns the retained checkpoints whose runs all exist, newest first. */

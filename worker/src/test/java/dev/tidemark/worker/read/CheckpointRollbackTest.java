@@ -18,6 +18,7 @@ import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointRollbackTest {
     /** Compares a replica that was rolled back with one that never had the later entries. */
@@ -173,6 +176,45 @@ class CheckpointRollbackTest {
 
             assertThat(replica.tryRollBack(state, state.lastTimestamp())).contains("history starts");
             assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(log.getLastTimestamp());
+        }
+    }
+
+    /** Each report of log replica 1 is two entries older than the current checkpoint, and it truncates its log up to that report. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void returnsToALogReplicaThatNeverReachesTheCurrentCheckpoint(int unreportedEntryCount) throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
+        List<ClusterState> states = new ArrayList<>();
+        try (TestReplica replica = new TestReplica()) {
+            long reportedTimestamp = 0;
+            for (int round = 0; round < 5; round++) {
+                states.clear();
+                for (int index = 0; index < 4; index++) {
+                    log.appendEntry(new ControlRecord.RetentionAdvanced(0, 0, 61_000_000 + 4 * round + index, 0));
+                    states.add(computeState(log));
+                    if (index == 2) {
+                        log.applyTo(replica.getReplica());
+                        replica.getReplica().writeCheckpoint();
+                    }
+                }
+                reportedTimestamp = states.getFirst().lastTimestamp();
+                replica.getReplica().advanceRetainedCheckpoints(Map.of(1, reportedTimestamp));
+                replica.restart();
+            }
+            dropTablesAndHistory(log);
+            log.applyTo(replica.getReplica());
+            ClusterState state = states.get(unreportedEntryCount);
+
+            assertThat(replica.tryRollBack(state, reportedTimestamp)).isNull();
+
+            assertThat(replica.getReplica().getAppliedTimestamp()).isBetween(reportedTimestamp, state.lastTimestamp());
+            assertThat(readTable(
+                            replica,
+                            TestSchema.TOTALS_ID,
+                            null,
+                            replica.getReplica().getAppliedTimestamp()))
+                    .isEmpty();
         }
     }
 
