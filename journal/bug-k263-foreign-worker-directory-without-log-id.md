@@ -24,3 +24,5 @@ that ran one script at the same addresses can have directories that differ only 
 **Cost.** A worker that had fallen behind the log before the upgrade keeps its old files until the operator deletes them.
 
 **Tests.** `ForeignWorkerDirectoryTest` and `DataDirectoryTest.tiesAWorkerDirectoryWithoutALogIdToTheLogOnlyIfItsTopologyFits`.
+
+Both failed with the whole fix reverted, and with only the question to the log reverted. The system test then fails by its timeout, because the node keeps running.

@@ -13,3 +13,5 @@ replicas elected a leader, and the cluster lost all its data.
 **Cost.** If that replica is lost too, the operator runs the command again.
 
 **Test.** `RejoinGateTest.overrideWaitsForAReplicaThatFallsSilentAfterwards`.
+
+It and `ForceRejoinTest.overriddenReplicaWaitsForAPausedSurvivor` failed with the fix reverted. [K440](bug-k440-survivor-paused-at-override.md) covers a pause at the override itself.

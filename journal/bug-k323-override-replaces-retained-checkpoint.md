@@ -11,3 +11,5 @@ that the survivor had reached its checkpoint.
 report would have left a lagging partition without any.
 
 **Test.** `LogTimestampsTest`.
+
+Both of its cases failed when `getTimestampsFor` returned the reports to every partition. No system test reaches the race.

@@ -11,3 +11,5 @@
 **Sibling.** The fix of K96 ignored a reading whose sort key needs an unknown time zone, so it could sort by a `date` column instead. Such a view is refused.
 
 **Tests.** `addsASortAfterNamesWereExchanged` and `sortsByNoOtherColumnIfTheTimeZoneOfASortKeyIsUnknown` in `ViewUpgradeTest`.
+
+Both failed with the fix reverted. So did `EarlierBackupTest.viewsThatGainASortKeepTheirColumnsAfterAnExchangeOfNames`, which restores a backup of release 0.2.0.

@@ -33,3 +33,12 @@ whose every replica moved after the survivor went down, because the drained disk
 
 **Tests.** `ForceRejoinTest`, `ClusterControllerTest.newLeaderKeepsTheLogUntilEveryPartitionIsServed`, and `CheckpointRollbackTest`, which compares with a replica that
 never had the later entries. Its `returnsToATimestampBeforeItsHistoryIsExpectedToFail` shows what remains.
+
+| Reverted for a check | Tests that failed |
+|---|---|
+| The answer `Diverged` | `continuesFromTheSurvivingLogWhenOtherNodesAreAhead` and `continuesAfterPartitionsMovedInTheLostEntries` |
+| The use of retained checkpoints | `continuesAfterTheLostEntriesDiscardedRelationsAndHistory` and `replaysTheSurvivingLogFromARetainedCheckpoint` |
+| Keeping dropped tables; rolling back a purge | `undoesADropWithinTheHistory`; `undoesAPurge` |
+| The new leader's delay of truncation | `newLeaderKeepsTheLogUntilEveryPartitionIsServed` |
+
+The check of a follower before it is sent a snapshot has no test. [K441](bug-k441-slow-survivor-outruns-retained-checkpoint.md) extends the fix to a slow survivor.
