@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -13,12 +14,12 @@ import it.unimi.dsi.fastutil.ints.IntHash;
 import it.unimi.dsi.fastutil.ints.IntOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class KeyConflicts {
     public static final String SKIP_FUNCTION = "$skip_conflicts";
 
     /**
-     * Takes an array of records and the result of {@link #encodeKeys}. A record has the proposed row, the row that has its key before the statement
+     * Takes an array of records and the result of {@link #encodeKeys} for one constraint. A record has the proposed row, the row that has its key before the statement
      * or NULL, and the updated version of that row, or NULL if it is not to be updated, wrapped by {@link DeferredErrors#deferErrors}, and a record of sort keys.
      * Returns each new row, followed by the old one or by NULLs, and then by its sort keys.
      */
@@ -56,7 +57,8 @@ public final class KeyConflicts {
         }
         @Nullable Object[] proposedRows = rows.getValues();
         List<InsertedKeys> constraints = IntStream.range(0, keys.getWidth())
-                .mapToObj(index -> new InsertedKeys(proposedRows, listKeyColumns(keys, index)))
+                .mapToObj(index -> new InsertedKeys(
+                        rowIndex -> proposedRows[rowIndex], proposedRows.length, listKeyColumns(keys, index)))
                 .toList();
         List<Row> inserted = new ArrayList<>();
         IntStream.range(0, proposedRows.length).forEach(rowIndex -> {
@@ -70,16 +72,16 @@ public final class KeyConflicts {
 
     /** The keys of one constraint. It stores row numbers, because encoded keys would take several times the memory that the rows count. */
     private static final class InsertedKeys implements IntHash.Strategy {
-        private final @Nullable Object[] rows;
+        private final IntFunction<@Nullable Object> rows;
         private final List<Integer> columns;
 
         /** They start at 1, because the set compares each element with 0, which marks its empty slots. */
         private final IntSet rowNumbers;
 
-        InsertedKeys(@Nullable Object[] rows, List<Integer> columns) {
+        InsertedKeys(IntFunction<@Nullable Object> rows, int maxKeyCount, List<Integer> columns) {
             this.rows = rows;
             this.columns = columns;
-            rowNumbers = new IntOpenCustomHashSet(rows.length, this);
+            rowNumbers = new IntOpenCustomHashSet(maxKeyCount, this);
         }
 
         boolean hasKeyOfRow(int rowIndex) {
@@ -107,36 +109,52 @@ public final class KeyConflicts {
         }
 
         private Row getRow(int rowNumber) {
-            return (Row) Objects.requireNonNull(rows[rowNumber - 1]);
+            return (Row) Objects.requireNonNull(rows.apply(rowNumber - 1));
         }
     }
 
+    /** It keeps only row numbers and creates its results on demand, because no account counts what it adds to the array. */
     static Iterator<Row> updateConflicts(Row arguments) {
-        if (!(arguments.get(0) instanceof Row proposals) || !(arguments.get(1) instanceof Row keys)) {
+        if (!(arguments.get(0) instanceof Row array) || !(arguments.get(1) instanceof Row keys)) {
             return Collections.emptyIterator();
         }
-        Set<Bytes> writtenKeys = new HashSet<>();
-        Set<Bytes> releasedKeys = new HashSet<>();
-        List<Row> changes = new ArrayList<>();
-        for (Object element : proposals.getValues()) {
-            Row proposal = (Row) Objects.requireNonNull(element);
-            Row proposed = (Row) Objects.requireNonNull(proposal.get(0));
-            Row sortKeys = (Row) Objects.requireNonNull(proposal.get(3));
-            List<Bytes> key = encodeRowKeys(proposed, keys);
-            if (key.stream().anyMatch(writtenKeys::contains)) {
+        @Nullable Object[] elements = array.getValues();
+        int count = elements.length;
+        IntFunction<Row> proposals = index -> (Row) Objects.requireNonNull(elements[index]);
+        // The updated version of a row has the index of its proposal plus count.
+        IntFunction<@Nullable Object> rows =
+                index -> index < count ? proposals.apply(index).get(0) : findUpdatedRow(proposals.apply(index - count));
+        InsertedKeys writtenKeys = new InsertedKeys(rows, count, listKeyColumns(keys, 0));
+        InsertedKeys releasedKeys = new InsertedKeys(rows, count, listKeyColumns(keys, 0));
+        BitSet writtenIndexes = new BitSet(count);
+        BitSet updatedIndexes = new BitSet(count);
+        for (int index = 0; index < count; index++) {
+            if (writtenKeys.hasKeyOfRow(index)) {
                 throw REPEATED_KEY.toException();
             }
-            if (!(proposal.get(1) instanceof Row existing) || releasedKeys.containsAll(key)) {
-                writtenKeys.addAll(key);
-                changes.add(
-                        proposed.concat(Row.of(new Object[proposed.getWidth()])).concat(sortKeys));
-            } else if (DeferredErrors.getValue((Row) Objects.requireNonNull(proposal.get(2))) instanceof Row updated) {
-                releasedKeys.addAll(key);
-                writtenKeys.addAll(encodeRowKeys(updated, keys));
-                changes.add(updated.concat(existing).concat(sortKeys));
+            if (proposals.apply(index).get(1) == null || releasedKeys.hasKeyOfRow(index)) {
+                writtenKeys.addKeyOfRow(index);
+                writtenIndexes.set(index);
+            } else if (findUpdatedRow(proposals.apply(index)) != null) {
+                releasedKeys.addKeyOfRow(index);
+                writtenKeys.addKeyOfRow(index + count);
+                writtenIndexes.set(index);
+                updatedIndexes.set(index);
             }
         }
-        return changes.iterator();
+        return Iterators.transform(
+                writtenIndexes.stream().iterator(),
+                index -> createChange(proposals.apply(index), updatedIndexes.get(index)));
+    }
+
+    private static @Nullable Row findUpdatedRow(Row proposal) {
+        return (Row) DeferredErrors.getValue((Row) Objects.requireNonNull(proposal.get(2)));
+    }
+
+    private static Row createChange(Row proposal, boolean isUpdate) {
+        Row newRow = Objects.requireNonNull(isUpdate ? findUpdatedRow(proposal) : (Row) proposal.get(0));
+        Row oldRow = isUpdate ? (Row) Objects.requireNonNull(proposal.get(1)) : Row.of(new Object[newRow.getWidth()]);
+        return newRow.concat(oldRow).concat((Row) Objects.requireNonNull(proposal.get(3)));
     }
 
     /** {@code keys} is the value of {@link #encodeKeys}. Each returned key starts with the index of its constraint. A key that contains NULL is omitted, because it conflicts with none. */

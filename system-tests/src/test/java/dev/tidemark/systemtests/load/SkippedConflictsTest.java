@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** ON CONFLICT DO NOTHING without a conflict target. */
+/** The ON CONFLICT clauses whose effect on a row depends on all earlier rows. */
 class SkippedConflictsTest extends SingleNodeFixture {
     /** Each row conflicts with its predecessor, alternately in either constraint, so exactly the odd ones are inserted. */
     @Test
@@ -19,5 +19,18 @@ class SkippedConflictsTest extends SingleNodeFixture {
         assertThat(executeUpdate(connection, sql)).isEqualTo(6_000);
         assertThat(readLong(connection, "SELECT count(*) FROM codes WHERE code = id + 1"))
                 .isEqualTo(6_000);
+    }
+
+    /** The array of the proposed rows nearly fills the memory of a statement. */
+    @Test
+    void upsertThatChangesItsKeyStopsNoNode() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE codes (id int PRIMARY KEY, body text)",
+                "INSERT INTO codes SELECT n, 'a' FROM generate_series(1, 1200000, 10) n");
+        String sql = "INSERT INTO codes SELECT n, rpad(n::text, 1) FROM generate_series(1, 1200000) n"
+                + " ON CONFLICT (id) DO UPDATE SET id = -codes.id";
+
+        assertNodeSurvived(executeForOutcome(connection, sql));
     }
 }
