@@ -10,10 +10,11 @@
 
 **Siblings.** 22 statements with a literal of 20 MB that failed to plan stopped the node too, as did 42 queries with a comment of that size.
 The tester of this fix, a model, stopped a node with 68 multi-row INSERTs of 0.6 MB that failed to plan, because each kept its parse tree.
-A transaction now keeps, and counts, up to 8 MiB of such failed statements. It keeps the first 32 KiB of its query texts, and for each further query a `QuerySummary`: its plan and the definitions that it depends on.
+A transaction now keeps, and counts, up to 64 MiB of such failed statements. `RetainedQueries` does the same for the texts and parse trees of its queries. Of a further query it keeps only the plan.
 
-**Failed attempt.** Counting every long text gave 54000 after 139 MB of queries on a heap of 1 GiB, where 0.3.0 completed 170 MB. It also left out their parse trees.
+**Failed attempts.** Counting every long text gave 54000 after 139 MB of queries on a heap of 1 GiB, where 0.3.0 completed 170 MB. It also left out their parse trees.
+Replacing the texts after the first 32 KiB by the definitions of their relations missed names that the binder folds to constants, as in `to_regclass`, and gave 40001 for harmless DDL. The tester of that change, a model, showed both.
 
-**Cost.** Past those limits, COMMIT cannot plan a statement again. Any concurrent DDL then gives 40001 after a failed statement. After a query, DDL does that changes a view or a column of a table that it reads, or drops an index of that table.
+**Cost.** Past those limits, or without room in the pool, COMMIT cannot plan a statement again, so any concurrent DDL gives it 40001.
 
 **Tests.** `MemoryBoundsTest.failedWritesCountTowardTheLimitOfTheirSession`, `parseTreeOfAStatementThatFailsToPlanCounts` and `transactionDoesNotRetainAllTextsOfItsQueries`; `LongQueryValidationTest`.

@@ -23,7 +23,7 @@ public final class PlanFootprint {
     private PlanFootprint() {}
 
     /** Returns the part of {@code catalog} that {@code plan} reads. Operators that are compiled on first use retain their catalog. */
-    public static Catalog restrictCatalog(Catalog catalog, Plan plan) {
+    static Catalog restrictCatalog(Catalog catalog, Plan plan) {
         Map<Integer, TableDefinition> tables = new TreeMap<>();
         Map<Integer, ViewDefinition> views = new TreeMap<>();
         collectDefinitions(catalog, plan, tables, views);

@@ -19,13 +19,9 @@ public final class CatalogDependencies {
     /** Each failure retains its statement, of which not all is counted. */
     private static final int MAX_FAILURE_COUNT = 64;
 
-    /** The parse tree of a query takes up to 50 bytes for each character of its text, and no account counts it. */
-    private static final int MAX_QUERY_TEXT_LENGTH = 32 << 10;
-
     private final Map<ExecutablePlan, Function<Catalog, ExecutablePlan>> planners = new IdentityHashMap<>(0);
     private final List<PlanningError> planningErrors = new ArrayList<>(0);
     private int failureCount;
-    private int queryTextLength;
     private @Nullable Function<Catalog, ?> lastPlanner;
 
     /** Whether a dependency was not retained, so that every other catalog is invalid. */
@@ -48,15 +44,6 @@ public final class CatalogDependencies {
         } catch (SqlException e) {
             return e.getState() == error.state() && e.getError().message().equals(error.message());
         }
-    }
-
-    /** Returns whether the transaction may keep one more query with {@code text}, as opposed to its {@link QuerySummary}. */
-    boolean tryCountQueryText(String text) {
-        if (text.length() > MAX_QUERY_TEXT_LENGTH - queryTextLength) {
-            return false;
-        }
-        queryTextLength += text.length();
-        return true;
     }
 
     void addPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {

@@ -88,7 +88,7 @@ final class ClusterTransaction implements Transaction {
         if (workspace == null
                 && statement.readPosition() instanceof ReadPosition position
                 && position.retainedSource() instanceof ReadPosition.RetainedSource retained) {
-            ExecutablePlan plan = statement.planner().apply(retained.catalog());
+            ExecutablePlan plan = position.planQuery(statement, retained.catalog(), state.getCatalog());
             checkNames(statement, retained.catalog());
             return openCursor(plan, statement, retained.source(), null);
         }
@@ -138,10 +138,9 @@ final class ClusterTransaction implements Transaction {
                                 opener);
     }
 
-    private UpdateCursor runValidatedQuery(Statement query) {
+    private UpdateCursor runValidatedQuery(Statement statement) {
         Workspace current = openWorkspace();
-        ExecutablePlan plan = query.planner().apply(current.getLive().getCatalog());
-        Statement statement = current.retainQuery(bufferedSteps.size(), query, plan);
+        ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
         checkNames(statement, current.getLive().getCatalog());
         if (plan.readsTables()) {
             state.getSentResults().addQuery();
@@ -163,7 +162,8 @@ final class ClusterTransaction implements Transaction {
         int index = bufferedSteps.size();
         int writeCount = statement.readPosition() instanceof ReadPosition position ? position.writeCount() : index;
         int readIndex = writeCount < writeIndexes.size() ? writeIndexes.getInt(writeCount) : index;
-        if (isCheap && readIndex == index && live.mayCarryQuery()) {
+        RetainedQueries retained = state.getRetainedQueries();
+        if (isCheap && readIndex == index && live.mayCarryQuery() && retained.tryRetainQuery(statement, plan, true)) {
             StatementOutput output = evaluateNext(current, statement, live::tryEvaluateQuery);
             if (output != null) {
                 bufferedSteps.add(new Step(statement, null, false));
@@ -172,7 +172,7 @@ final class ClusterTransaction implements Transaction {
         }
         removeUnanswered(current);
         return live.streamQuery(readIndex, plan, statement.context(), (source, query) -> {
-            if (query.hasPlan()) {
+            if (query.hasPlan() && retained.tryRetainQuery(statement, plan, false)) {
                 current.getDependencies().addPlan(plan, statement.planner());
             } else {
                 current.getDependencies().addUnretainedPlan(plan);
@@ -191,7 +191,7 @@ final class ClusterTransaction implements Transaction {
                 state.getOptions().systemRelations(),
                 sequenceId -> services.sequences().allocateValue(sequenceId, cancellation),
                 state.getLimits());
-        return QueryCursor.open(plan, environment, getReadTimestamp(), query);
+        return QueryCursor.open(plan, environment, statement.selectReadTimestamp(getReadTimestamp()), query);
     }
 
     @Override

@@ -43,6 +43,11 @@ public record Statement(
             return "";
         }
 
+        /** Returns the size of the text and of what parsing and planning have derived from it. */
+        default long getRetainedBytes() {
+            return 0;
+        }
+
         default boolean isQuery() {
             return false;
         }
@@ -78,6 +83,13 @@ public record Statement(
     public Statement(
             Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
         this(planner, Map::of, context, input, false, () -> 0);
+    }
+
+    /** Returns the timestamp of the committed rows that the statement reads, in a transaction with {@code snapshotTimestamp}. */
+    long selectReadTimestamp(long snapshotTimestamp) {
+        return readPosition != null && readPosition.commitTimestamp() > snapshotTimestamp
+                ? readPosition.commitTimestamp() - 1
+                : snapshotTimestamp;
     }
 
     public Statement withReadPosition(ReadPosition position) {

@@ -13,6 +13,7 @@ final class TransactionState {
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
     private final ClusterSource source;
+    private final RetainedQueries retainedQueries;
     private final SentResults sentResults = new SentResults();
 
     private Cancellation cancellation = new Cancellation();
@@ -31,6 +32,7 @@ final class TransactionState {
         arrivalTimestamp = clusterSnapshot.timestamp();
         catalog = clusterSnapshot.catalog();
         limits = services.resources().openLimits(() -> cancellation);
+        retainedQueries = new RetainedQueries(limits.memory());
         source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
     }
 
@@ -52,6 +54,10 @@ final class TransactionState {
         return sentResults;
     }
 
+    RetainedQueries getRetainedQueries() {
+        return retainedQueries;
+    }
+
     ClusterSource getSource() {
         return source;
     }
@@ -62,6 +68,10 @@ final class TransactionState {
 
     void setCancellation(Cancellation current) {
         cancellation = current;
+    }
+
+    Catalog getCatalog() {
+        return catalog;
     }
 
     /** Sets the catalog whose table definitions reads use. */

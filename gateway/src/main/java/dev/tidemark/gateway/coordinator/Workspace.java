@@ -197,18 +197,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return index < statements.size() && statements.get(index) == statement;
     }
 
-    /** Returns what the transaction keeps of {@code query}, which is about to run with {@code plan} at {@code index}. */
-    Statement retainQuery(int index, Statement query, ExecutablePlan plan) {
-        if (dependencies.tryCountQueryText(query.digest().getText())) {
-            return query;
-        }
-        Statement summary = QuerySummary.summarizeQuery(query, plan, live.getCatalog());
-        if (hasStatement(index, query)) {
-            statements.set(index, summary);
-        }
-        return summary;
-    }
-
     /** See {@link Transaction#recordPlanningError}. Returns false if the current catalog already gives another result. */
     boolean addPlanningError(SqlError error, Function<Catalog, ?> planner, boolean mayRetain) {
         if (mayRetain) {

@@ -55,6 +55,11 @@ final class StatementDigests {
             }
 
             @Override
+            public long getRetainedBytes() {
+                return portal.getStatement().getRetainedBytes();
+            }
+
+            @Override
             public boolean isQuery() {
                 return portal.getPlan().getKind() == StatementKind.QUERY;
             }

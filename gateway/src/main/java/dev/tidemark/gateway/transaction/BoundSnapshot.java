@@ -23,7 +23,7 @@ public final class BoundSnapshot implements AutoCloseable {
         if (locking != null && transaction == currentTransaction) {
             transaction.lockRows(catalog -> Lists.transform(locking.planReads(catalog), this::addPosition));
         }
-        return transaction.runQuery(query.withReadPosition(position));
+        return transaction.runQuery(query.withReadPosition(position.withCommit(transaction.getCommitTimestamp())));
     }
 
     private LockingClauses.Read addPosition(LockingClauses.Read read) {

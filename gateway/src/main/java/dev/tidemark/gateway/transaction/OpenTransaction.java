@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTransaction {
     private static final int MAX_UNCOUNTED_TEXT_LENGTH = 8 << 10;
-    private static final int MAX_PLANNING_ERROR_BYTES = 8 << 20;
+    private static final int MAX_PLANNING_ERROR_BYTES = 64 << 20;
 
     /** The most that a parse tree and a plan take for each character of their text. */
     private static final long BYTES_PER_CHARACTER = 50;
@@ -54,6 +54,7 @@ final class OpenTransaction {
     private boolean hasOnlyPointAccess = true;
     private long bufferedBytes;
     private long planningErrorBytes;
+    private long commitTimestamp;
     private @Nullable SqlError fatalError;
     private int referenceCount = 1;
 
@@ -146,8 +147,8 @@ final class OpenTransaction {
 
     /** Returns the current state, for a query that starts later, and after the commit if {@code mayOutliveCommit}. */
     BoundSnapshot bindSnapshot(boolean mayOutliveCommit) {
-        ReadPosition position =
-                new ReadPosition(bufferedCount, mayOutliveCommit ? transaction.retainSource(getCancellation()) : null);
+        ReadPosition position = new ReadPosition(
+                bufferedCount, mayOutliveCommit ? transaction.retainSource(getCancellation()) : null, 0);
         referenceCount++;
         return new BoundSnapshot(this, position);
     }
@@ -261,6 +262,9 @@ final class OpenTransaction {
                 selectWritePool(steps.isEmpty() ? null : steps.getLast().statement());
         long startNanos = System.nanoTime();
         CommitReport report = runCommit(pool, () -> transaction.commit(steps, lastId, getCancellation()));
+        if (!report.timestamps().isEmpty()) {
+            commitTimestamp = report.timestamps().getFirst();
+        }
         resources.metrics().recordCommitRound(steps.size(), System.nanoTime() - startNanos);
         List<StatementResult> results = new ArrayList<>(report.results().size());
         report.results().forEach(result -> results.add(retainResult(result)));
@@ -271,6 +275,16 @@ final class OpenTransaction {
                 report.error(),
                 report.errorTimestamp(),
                 report.statistics());
+    }
+
+    /** Returns the commit timestamp of the buffered writes, or 0. */
+    long getCommitTimestamp() {
+        return commitTimestamp;
+    }
+
+    /** Records the result of {@link #finishCommit}. */
+    void setCommitTimestamp(long timestamp) {
+        commitTimestamp = timestamp;
     }
 
     /** See {@link Transaction#prepareCommitBeforeDdl}. */

@@ -250,6 +250,9 @@ final class StatementRunner {
 
     /** Records that the buffered writes have committed at {@code timestamp}, through {@link DdlCommitter}. */
     void recordCommitBeforeDdl(long timestamp, @Nullable SqlError unavailableError) {
+        if (transaction != null) {
+            transaction.setCommitTimestamp(timestamp);
+        }
         closeTransaction();
         recordCommit(history.getStatementCount() - 1, timestamp);
         deferError(unavailableError);

@@ -66,6 +66,22 @@ class BoundPortalTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=0 2=0");
     }
 
+    /** The first insert commits after the observer's update, so no state has it together with the old value. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM t WHERE id = 1", "CREATE TABLE after_bind (id int)"})
+    void queryThatOutlastsTheCommitOfItsWritesReadsTheStateOfThatCommit(String committingStatement) {
+        client.addStatements(formatInsert(1))
+                .addParse("query", "SELECT string_agg(id || '=' || v, ' ' ORDER BY id) FROM t")
+                .addBind("portal", "query")
+                .addStatements(formatInsert(2))
+                .addMessage('H')
+                .readUntil('C');
+        client.readUntil('C');
+        observer.runQuery(INCREMENT);
+        client.addStatements(committingStatement);
+        assertThat(executePortal()).endsWith("D(0=1 1=0) C(SELECT 1) Z(I)");
+    }
+
     @Test
     void queryUsesTheTimeZoneOfItsExecute() {
         bindPortal("BEGIN", "SELECT extract(hour FROM to_timestamp(id))::int FROM t");

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** COMMIT validates a query whose text is too long for its transaction to keep. */
+/** COMMIT validates the queries of a transaction with much query text. */
 class LongQueryValidationTest extends ProtocolFixture {
-    private static final String COMMENT = "/* " + "x".repeat(40_000) + " */";
+    private static final String COMMENT = "/* " + "x".repeat(400_000) + " */";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -33,5 +33,21 @@ class LongQueryValidationTest extends ProtocolFixture {
             assertThat(observer.runQuery(concurrentStatement)).doesNotContain("E(4", "E(0", "E(2");
             assertThat(client.runQuery("COMMIT")).isEqualTo(expectedResponse + " Z(I)");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "v = 0, DROP INDEX t_v, C(COMMIT)",
+        "to_regclass('archive') IS NULL, CREATE TABLE archive (id int), E(40001)"
+    })
+    void commitPlansAQueryAgainAfterManyOthers(String expression, String concurrentStatement, String expectedResponse) {
+        observer.runQuery("DROP TABLE IF EXISTS archive; CREATE INDEX IF NOT EXISTS t_v ON t (v)");
+        client.runQuery("BEGIN");
+        client.runQuery("SELECT v FROM t WHERE id = 0;".repeat(1_500));
+        assertThat(client.queryRow("SELECT " + expression + " FROM t WHERE id = 0"))
+                .isEqualTo("t");
+        client.runQuery(formatInsert(1));
+        assertThat(observer.runQuery(concurrentStatement)).endsWith(") Z(I)").startsWith("C(");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(expectedResponse + " Z(I)");
     }
 }
