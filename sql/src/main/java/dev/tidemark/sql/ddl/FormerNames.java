@@ -1,8 +1,10 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -152,16 +155,27 @@ final class FormerNames {
 
     /** Returns the variants of {@code proposal} in which one name of the text belongs to another table, or to another column of its table. */
     Stream<Map<StoredColumn, String>> streamAlternatives(Map<StoredColumn, String> proposal) {
+        return streamAlternatives(proposal, _ -> true);
+    }
+
+    /** Returns only the variants that change the name of an object for which {@code isSuspect} holds. */
+    Stream<Map<StoredColumn, String>> streamAlternatives(
+            Map<StoredColumn, String> proposal, Predicate<StoredColumn> isSuspect) {
         List<StoredColumn> owners = List.copyOf(Sets.union(new LinkedHashSet<>(objects), droppedColumns));
         Map<StoredColumn, String> names = Maps.toMap(owners, object -> proposal.getOrDefault(object, getName(object)));
-        return Maps.filterValues(names, textNames::contains).entrySet().stream()
+        // A natural join uses the names that its tables share.
+        Multiset<String> naturalNames = HashMultiset.create(hasNaturalJoin() ? names.values() : List.of());
+        return names.entrySet().stream()
+                .filter(first -> textNames.contains(first.getValue()) || naturalNames.count(first.getValue()) > 1)
                 .flatMap(first -> names.entrySet().stream()
                         .filter(second -> !second.equals(first) && shareNamespace(first.getKey(), second.getKey()))
-                        .map(second -> ImmutableMap.<StoredColumn, String>builder()
+                        .filter(second -> isSuspect.test(first.getKey()) || isSuspect.test(second.getKey()))
+                        .<Map<StoredColumn, String>>map(second -> ImmutableMap.<StoredColumn, String>builder()
                                 .putAll(proposal)
                                 .put(first.getKey(), second.getValue())
                                 .put(second.getKey(), first.getValue())
-                                .buildKeepingLast()));
+                                .buildKeepingLast()))
+                .distinct();
     }
 
     /** Returns the extensions of {@code proposal} that define the name which {@code error}, the result of binding under it, misses. */
@@ -235,7 +249,9 @@ final class FormerNames {
             }
             if (isRead(column) && !(boundColumns.contains(column) && isInText(column))) {
                 // A wrong binding may still read the column, as a tie-breaker, through a star or in a whole row.
-                (boundColumns.contains(column) ? textNames : formerNames)
+                boolean mayBeLostKey =
+                        hasNaturalJoin() && storedOperands.stream().anyMatch(operands -> operands.contains(column));
+                (boundColumns.contains(column) && !mayBeLostKey ? textNames : formerNames)
                         .forEach(name -> renames.add(Map.of(column, name)));
             }
         }
@@ -270,13 +286,22 @@ final class FormerNames {
         if (proposal.keySet().stream().allMatch(object -> object.position() == TABLE)) {
             return 0;
         }
-        return proposal.keySet().stream().allMatch(object -> isRead(object) || droppedColumns.contains(object)) ? 1 : 2;
+        return renamesUnreadColumn(proposal) ? 2 : 1;
+    }
+
+    /** Returns whether {@code proposal} renames a column that the stored plan does not read, other than a dropped one. */
+    boolean renamesUnreadColumn(Map<StoredColumn, String> proposal) {
+        return !proposal.keySet().stream().allMatch(object -> isRead(object) || droppedColumns.contains(object));
     }
 
     private static boolean shareNamespace(StoredColumn first, StoredColumn second) {
         return first.position() == TABLE
                 ? second.position() == TABLE
                 : second.position() != TABLE && first.tableId() == second.tableId();
+    }
+
+    private boolean hasNaturalJoin() {
+        return textNames.contains("natural");
     }
 
     private boolean isRead(StoredColumn object) {

@@ -10,6 +10,7 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.ColumnUses.MissingUses;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -21,6 +22,7 @@ import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,11 +31,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the text of one view again. What the text meant depends on the {@link FormerNames} and the {@link CreationContexts}, which
- * the catalog lacks. The candidate whose {@link PlanTerms} are closest to those of the stored plan has the right ones.
+ * the catalog lacks. A candidate is rejected if another has more of the stored plan's {@link ColumnUses}. Among the rest, the one
+ * whose {@link PlanTerms} are closest to those of the stored plan has the right ones.
  */
 final class ViewReplanner {
     static final int MAX_PROPOSAL_COUNT = 2_000;
@@ -41,16 +45,24 @@ final class ViewReplanner {
     /** Every refused view tries this many, while logins wait for the upgrade. */
     private static final int MAX_FALLBACK_PROPOSAL_COUNT = 100;
 
+    private static final Comparator<Candidate> MOST_USES_FIRST =
+            Comparator.comparing(Candidate::missingUses, MissingUses.FEWEST_FIRST);
+
     private final ViewDefinition stored;
     private final Catalog catalog;
     private final SystemCatalog systemCatalog;
     private final QueryNode query;
     private final PlanTerms storedTerms;
     private final List<StoredColumn> storedColumns;
+    private final ColumnUses storedUses;
     private final List<Candidate> candidates = new ArrayList<>();
+
+    /** The {@link #candidates}, and those that were left out because their renames bring the terms no closer to the stored ones. */
+    private final List<Candidate> allCandidates = new ArrayList<>();
+
     private final UnorderedPlan storedRows;
-    /** The candidates that compute the rows of the stored plan apart from their order, with their proposals. */
-    private final List<Map.Entry<Map<StoredColumn, String>, Candidate>> reorderedCandidates = new ArrayList<>();
+    /** The candidates that compute the rows of the stored plan apart from their order. */
+    private final List<Candidate> reorderedCandidates = new ArrayList<>();
 
     /** The types of the columns that a reading uses decide which of its expressions need a context. */
     private final Map<List<Expression>, List<StatementContext>> contextsByExpressions = new HashMap<>();
@@ -58,15 +70,27 @@ final class ViewReplanner {
     /** Whether one of {@link #reorderedCandidates} sorts by a time or a setting that the stored plan does not show. */
     private boolean hasUnknownSortConstant;
 
+    /** The proposals whose alternatives have all been tried. */
+    private final Set<Map<StoredColumn, String>> expandedProposals = new HashSet<>();
+
     private @Nullable Binding closestBinding;
+    private @Nullable Binding bindingWithMostUses;
 
     /** The result of binding the text under {@code proposal}, with the numbers of its terms and subplans that differ from the stored ones. */
     private record Binding(
-            Map<StoredColumn, String> proposal, PlanTerms terms, int differenceCount, int subplanDifferenceCount) {
+            Map<StoredColumn, String> proposal,
+            PlanTerms terms,
+            MissingUses missingUses,
+            int differenceCount,
+            int subplanDifferenceCount) {
         boolean isCloserThan(@Nullable Binding other) {
             return other == null
                     || differenceCount < other.differenceCount
                     || (differenceCount == 0 && subplanDifferenceCount < other.subplanDifferenceCount);
+        }
+
+        boolean hasMoreUsesThan(@Nullable Binding other) {
+            return other == null || MissingUses.FEWEST_FIRST.compare(missingUses, other.missingUses) < 0;
         }
     }
 
@@ -79,13 +103,22 @@ final class ViewReplanner {
     record Candidate(
             ViewDefinition view,
             int nextId,
-            boolean hasCurrentNames,
+            Map<StoredColumn, String> proposal,
             boolean hasDoubtfulNames,
             boolean requiresEqualTerms,
+            MissingUses missingUses,
             int differenceCount,
             int subplanDifferenceCount) {
         boolean isExact() {
             return differenceCount == 0 && subplanDifferenceCount == 0;
+        }
+
+        boolean hasCurrentNames() {
+            return proposal.isEmpty();
+        }
+
+        boolean hasDoubtfulContext() {
+            return requiresEqualTerms && differenceCount > 0;
         }
     }
 
@@ -96,6 +129,7 @@ final class ViewReplanner {
         this.systemCatalog = systemCatalog;
         query = StatementParser.parseQuery(stored.queryText());
         storedTerms = new PlanTerms(stored);
+        storedUses = new ColumnUses(stored.plan());
         storedRows = new UnorderedPlan(stored.plan());
         storedColumns = storedTerms.listColumns().stream()
                 .filter(column -> stored.dependencyIds().contains(column.tableId()))
@@ -130,7 +164,7 @@ final class ViewReplanner {
             }
         }
         refineClosestBinding(names);
-        Candidate closest = findClosestCandidate(proposals.isEmpty());
+        Candidate closest = selectCandidate(names, proposals.isEmpty());
         if (closest != null && (closest.isExact() || computesStoredRows(closest.view()))) {
             return closest;
         }
@@ -176,24 +210,34 @@ final class ViewReplanner {
 
     /** The stored plan lacks the keys of a sort, so it confirms a reading only if no name of the text could belong to another column. */
     private Candidate selectReorderedCandidate(FormerNames names) {
-        Candidate first = reorderedCandidates.getFirst().getValue();
-        List<Map<StoredColumn, String>> alternatives = names.streamAlternatives(
-                        reorderedCandidates.getFirst().getKey())
-                .limit(MAX_PROPOSAL_COUNT)
-                .toList();
-        if (alternatives.size() == MAX_PROPOSAL_COUNT) {
-            throw createAmbiguityError();
-        }
-        alternatives.forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
-        PlanTerms terms = new PlanTerms(first.view());
-        if (hasUnknownSortConstant
-                || reorderedCandidates.stream()
-                        .anyMatch(other -> terms.countSubplanDifferences(
-                                        new PlanTerms(other.getValue().view()))
-                                > 0)) {
+        Candidate first = reorderedCandidates.getFirst();
+        if (replacesStoredColumn(names, first)
+                || !tryAlternatives(names, first.proposal())
+                || hasUnknownSortConstant
+                || !haveSamePlan(reorderedCandidates)) {
             throw createAmbiguityError();
         }
         return first;
+    }
+
+    /** Tries each move of one name of {@code proposal} to another object. Returns false, and tries none, if there are too many. */
+    private boolean tryAlternatives(FormerNames names, Map<StoredColumn, String> proposal) {
+        if (expandedProposals.contains(proposal)) {
+            return true;
+        }
+        List<Map<StoredColumn, String>> alternatives =
+                names.streamAlternatives(proposal).limit(MAX_PROPOSAL_COUNT).toList();
+        if (alternatives.size() == MAX_PROPOSAL_COUNT) {
+            return false;
+        }
+        alternatives.forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
+        expandedProposals.add(proposal);
+        return true;
+    }
+
+    private static boolean haveSamePlan(List<Candidate> readings) {
+        PlanTerms terms = new PlanTerms(readings.getFirst().view());
+        return readings.stream().allMatch(other -> terms.countSubplanDifferences(new PlanTerms(other.view())) == 0);
     }
 
     private void tryAddCandidates(
@@ -220,45 +264,89 @@ final class ViewReplanner {
         }
     }
 
-    /** A plan with other terms is the result of a fix, unless its names are in doubt, or another reading comes as close or was not tried. */
-    private @Nullable Candidate findClosestCandidate(boolean triedAllProposals) {
-        candidates.sort(Comparator.comparingInt(Candidate::differenceCount)
-                .thenComparing(candidate -> !candidate.isExact())
-                .thenComparing(candidate -> !candidate.hasCurrentNames())
-                .thenComparingInt(Candidate::subplanDifferenceCount));
-        if (candidates.isEmpty()) {
+    /** Returns the reading that the stored plan shows to be the right one, or null if there is none. */
+    private @Nullable Candidate selectCandidate(FormerNames names, boolean triedAllProposals) {
+        maximizeUses(names);
+        if (allCandidates.isEmpty()) {
             return null;
         }
-        Candidate best = candidates.getFirst();
-        if (best.isExact()) {
+        Candidate exact =
+                allCandidates.stream().filter(Candidate::isExact).findFirst().orElse(null);
+        if (exact != null) {
+            return exact;
+        }
+        Candidate best = Collections.min(allCandidates, MOST_USES_FIRST);
+        Predicate<Candidate> isTied = other -> MOST_USES_FIRST.compare(other, best) == 0;
+        if (isConfirmed(best)
+                && haveSamePlan(allCandidates.stream().filter(isTied).toList())) {
             return best;
         }
-        if (candidates.stream().skip(1).anyMatch(other -> isRival(other, best))
+        if (replacesStoredColumn(names, best)) {
+            return null;
+        }
+        return findClosestCandidate(candidates.stream().filter(isTied).toList(), triedAllProposals);
+    }
+
+    /** A name that an earlier release took for an output column may bind now only if an unread column is assumed to have had it. */
+    private static boolean replacesStoredColumn(FormerNames names, Candidate reading) {
+        return !reading.missingUses().hasOnlyOperations() && names.renamesUnreadColumn(reading.proposal());
+    }
+
+    /** Moves one name at a time while that yields more of the stored uses. A binding on the way need not be a candidate. */
+    private void maximizeUses(FormerNames names) {
+        Binding expanded = null;
+        while (bindingWithMostUses instanceof Binding best
+                && best != expanded
+                && !(best.proposal().isEmpty() && best.missingUses().isEmpty())
+                && allCandidates.stream().noneMatch(Candidate::isExact)) {
+            expanded = best;
+            if (!tryAlternatives(names, best.proposal())) {
+                names.streamAlternatives(best.proposal(), best.missingUses().listColumns()::contains)
+                        .limit(MAX_PROPOSAL_COUNT)
+                        .forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
+            }
+        }
+    }
+
+    /** Returns whether {@code best} has every column where the stored plan has it, and no other reading has a stored use that it lacks. */
+    private boolean isConfirmed(Candidate best) {
+        return expandedProposals.contains(best.proposal())
+                && !best.hasDoubtfulContext()
+                && best.missingUses().hasOnlyOperations()
+                && allCandidates.stream().allMatch(other -> best.missingUses().isSubsetOf(other.missingUses()));
+    }
+
+    /** A plan with other terms is the result of a fix, unless its names are in doubt, or another reading comes as close or was not tried. */
+    private @Nullable Candidate findClosestCandidate(List<Candidate> readings, boolean triedAllProposals) {
+        Candidate best = readings.stream()
+                .min(Comparator.comparingInt(Candidate::differenceCount)
+                        .thenComparing(candidate -> !candidate.hasCurrentNames())
+                        .thenComparingInt(Candidate::subplanDifferenceCount))
+                .orElse(null);
+        if (best == null
+                || readings.stream().anyMatch(other -> other != best && isRival(other, best))
                 || best.hasDoubtfulNames()
-                || (best.requiresEqualTerms() && best.differenceCount() > 0)
+                || best.hasDoubtfulContext()
                 || !(triedAllProposals || best.hasCurrentNames())) {
             return null;
         }
         return best;
     }
 
+    /** The indexes decide the order of joins, so closer subplans can refute a reading but not confirm it. */
     private boolean isRival(Candidate other, Candidate best) {
         if (!best.hasCurrentNames() && !hasStoredTypes(best) && hasStoredTypes(other)) {
             return true;
         }
-        if (other.hasCurrentNames() != best.hasCurrentNames()) {
-            return other.hasCurrentNames()
-                    ? best.differenceCount() > 0
-                    : other.differenceCount() == 0 && other.subplanDifferenceCount() < best.subplanDifferenceCount();
+        if (other.hasCurrentNames() && !best.hasCurrentNames()) {
+            return best.differenceCount() > 0;
         }
         if (other.differenceCount() != best.differenceCount()) {
             return false;
         }
-        PlanTerms otherTerms = new PlanTerms(other.view());
-        PlanTerms bestTerms = new PlanTerms(best.view());
-        return otherTerms.countDifferences(bestTerms) > 0
-                || (other.subplanDifferenceCount() == best.subplanDifferenceCount()
-                        && otherTerms.countSubplanDifferences(bestTerms) > 0);
+        return best.hasCurrentNames() && !other.hasCurrentNames()
+                ? other.subplanDifferenceCount() < best.subplanDifferenceCount()
+                : !haveSamePlan(List.of(best, other));
     }
 
     private boolean hasStoredTypes(Candidate candidate) {
@@ -307,25 +395,34 @@ final class ViewReplanner {
                 return;
             }
             Binding binding = new Binding(
-                    proposal, terms, terms.countDifferences(storedTerms), terms.countSubplanDifferences(storedTerms));
+                    proposal,
+                    terms,
+                    new ColumnUses(view.plan()).findMissingUses(storedUses),
+                    terms.countDifferences(storedTerms),
+                    terms.countSubplanDifferences(storedTerms));
             if (binding.isCloserThan(closestBinding)) {
                 closestBinding = binding;
+            }
+            if (binding.hasMoreUsesThan(bindingWithMostUses)) {
+                bindingWithMostUses = binding;
             }
             if (hasStoredColumns(view, terms) && hasStoredReferences(view)) {
                 Candidate candidate = new Candidate(
                         view,
                         nextId.get(),
-                        hasCurrentNames,
+                        proposal,
                         isDoubtful || !(hasCurrentNames || terms.listColumns().containsAll(storedColumns)),
                         requiresEqualTerms,
+                        binding.missingUses(),
                         binding.differenceCount(),
                         binding.subplanDifferenceCount());
+                allCandidates.add(candidate);
                 if (binding.isCloserThan(bindingToImprove)) {
                     candidates.add(candidate);
                 }
                 if (computesStoredRows(view)) {
                     hasUnknownSortConstant |= !inference.yieldsStoredValues(creation);
-                    reorderedCandidates.add(Map.entry(proposal, candidate));
+                    reorderedCandidates.add(candidate);
                 }
             }
         }

@@ -164,6 +164,88 @@ class ViewUpgradeTest {
         assertThat(fixture.explainStatement("TABLE plain")).isEqualTo(expected.explainStatement("TABLE plain"));
     }
 
+    /** The stored plan has {@code abs} where the text has {@code -}, as if a fix had replaced a function. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT abs(price) AS a, abs(cost) AS b FROM items",
+                "SELECT abs(price) / abs(cost) AS a FROM items",
+                "SELECT id FROM items WHERE abs(price) > 1 AND abs(cost) > 2",
+                "SELECT abs(x.id), y.id FROM items x JOIN items y ON x.price = y.cost",
+                "SELECT abs(id), price, cost, row_number() OVER (ORDER BY id) FROM items",
+                "SELECT abs(owner_id), count(*) FILTER (WHERE cost > 0) AS a, count(*) FILTER (WHERE price > 0) AS b FROM items GROUP BY owner_id",
+                "SELECT abs(id) FROM owners o WHERE EXISTS (SELECT FROM items WHERE cost = o.id) AND NOT EXISTS (SELECT FROM items WHERE price = o.id)"
+            })
+    void keepsTheColumnsOfAChangedFunctionAfterRandomRenames(String definition) {
+        UnaryOperator<String> fix = text -> text.replace("abs(", "-(");
+        for (int seed = 0; seed < 20; seed++) {
+            List<String> changes = seed == 0 ? List.of(EXCHANGE_OF_NAMES) : drawChanges(new Random(seed));
+            PlannerFixture fixture = createViews(definition);
+            PlannerFixture expected = createViews(fix.apply(definition));
+            changes.forEach(fixture::applyDdl);
+            changes.forEach(expected::applyDdl);
+
+            upgrade(fixture, text -> requireReplanning(fix.apply(text)));
+
+            for (String name : List.of("plain", "stored")) {
+                assertThat(findView(fixture, name).planningError())
+                        .as("%s", changes)
+                        .isNull();
+                assertThat(new PlanTerms(findView(fixture, name))
+                                .countSubplanDifferences(new PlanTerms(findView(expected, name))))
+                        .as("%s after %s", name, changes)
+                        .isZero();
+            }
+        }
+    }
+
+    /** The text names no key, and the changed constant keeps any reading from yielding the stored plan. */
+    @ParameterizedTest
+    @ValueSource(strings = {"price TO x, cost TO price, x TO cost", "cost TO expense"})
+    void keepsTheKeysOfANaturalJoinThatAFixChanges(String renames) {
+        String tables = TABLES + "CREATE TABLE offers (price int, cost int, offer_id int PRIMARY KEY);";
+        String definition = "SELECT *, %s AS flag FROM items NATURAL LEFT JOIN offers";
+        PlannerFixture fixture = createViews(tables, definition.formatted("'true'::text"));
+        PlannerFixture expected = createViews(tables, definition.formatted("'t'::text"));
+        for (String rename : renames.split(", ")) {
+            fixture.applyDdl("ALTER TABLE items RENAME " + rename);
+            expected.applyDdl("ALTER TABLE items RENAME " + rename);
+        }
+
+        upgrade(fixture, text -> text.replace("'true'", "true::name"));
+
+        assertThat(explainViews(fixture)).isEqualTo(explainViews(expected));
+    }
+
+    /** Release 0.3.0 took {@code label} for the output column. No input column has that name, and only {@code note} could have had it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", " LIMIT 3"})
+    void sortsByNoUnreadColumnInPlaceOfTheStoredOne(String limit) {
+        PlannerFixture fixture = createViews(
+                "CREATE TABLE loads (id int PRIMARY KEY, note text, name text);",
+                "SELECT name AS label FROM loads ORDER BY label" + limit);
+
+        upgradeFromRelease3(fixture, text -> text.replace("BY label", "BY label COLLATE \"C\""));
+
+        assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
+    }
+
+    /** The volatile call makes the subquery group by the outer column, which the stored plan does only if the tables exchange their names. */
+    @Test
+    void takesNoChangedGroupKeyOfASubqueryForARename() {
+        String tables =
+                "CREATE TABLE parcels (id int PRIMARY KEY, hub int); CREATE TABLE bays (id int PRIMARY KEY, hub int);";
+        String definition = "SELECT count(DISTINCT (SELECT max(%s) FROM bays b WHERE b.hub = p.hub)) FROM parcels p";
+        PlannerFixture fixture =
+                new PlannerFixture().applyDdl(tables + "CREATE VIEW plain AS " + definition.formatted("0.5::float8"));
+        PlannerFixture expected =
+                new PlannerFixture().applyDdl(tables + "CREATE VIEW plain AS " + definition.formatted("random()"));
+
+        upgrade(fixture, _ -> definition.formatted("random()"));
+
+        assertThat(fixture.explainStatement("TABLE plain")).isEqualTo(expected.explainStatement("TABLE plain"));
+    }
+
     @Test
     void sortsByNoOtherColumnIfTheTimeZoneOfASortKeyIsUnknown() {
         String definition = "SELECT id FROM scans";

@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores what earlier releases have removed or forgotten. {@code src/test/backups/*.sql} lists what the backups hold. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -91,6 +93,23 @@ class EarlierBackupTest {
             assertThat(SampleDatabase.queryText(connection, "TABLE ordered_values"))
                     .isEqualTo("{3,1,2}");
             assertThat(SampleDatabase.queryText(connection, "TABLE matches")).isEqualTo("1 3, 2 1, 3 2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void viewsThatAFixChangesKeepTheirColumnsAfterRenamesAndDroppedIndexes(String release) throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("renamed-columns-" + release, target);
+            assertThat(SampleDatabase.queryText(connection, "TABLE json_pair")).isEqualTo("[1, 2]");
+            assertThat(SampleDatabase.queryText(connection, "TABLE json_values"))
+                    .isEqualTo("1 2");
+            for (String view : List.of("flagged_matches", "connections", "chains")) {
+                assertThat(SampleDatabase.queryText(connection, "SELECT id, match_id FROM " + view + " ORDER BY id"))
+                        .as(view)
+                        .isEqualTo("1 3, 2 1, 3 2");
+            }
         }
     }
 

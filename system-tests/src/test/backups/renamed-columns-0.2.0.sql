@@ -1,0 +1,21 @@
+-- Release 0.2.0 ran this script, and its "tidemark backup create" then wrote renamed-columns-0.2.0.backup.
+CREATE TABLE pairs (id int PRIMARY KEY, a int, b int);
+INSERT INTO pairs VALUES (1, 1, 2), (2, 2, 3), (3, 3, 1);
+CREATE VIEW json_pair AS SELECT json_build_array(a, b)::text FROM pairs WHERE id = 1;
+CREATE MATERIALIZED VIEW json_values AS SELECT to_json(a)::text AS a, to_json(b)::text AS b FROM pairs WHERE id = 1;
+CREATE VIEW flagged_matches AS SELECT x.id, y.id AS match_id, true::name::text AS flag FROM pairs x JOIN pairs y ON x.a = y.b;
+ALTER TABLE pairs RENAME a TO exchanged;
+ALTER TABLE pairs RENAME b TO a;
+ALTER TABLE pairs RENAME exchanged TO b;
+CREATE TABLE routes (id int PRIMARY KEY, a int, b int);
+INSERT INTO routes VALUES (1, 1, 2), (2, 2, 3), (3, 3, 1);
+CREATE INDEX routes_index ON routes (a);
+CREATE VIEW connections AS SELECT x.id, y.id::char(1) AS match_id FROM routes x JOIN routes y ON x.a = y.b;
+DROP INDEX routes_index;
+ALTER TABLE routes RENAME a TO origin;
+ALTER TABLE routes RENAME b TO destination;
+CREATE TABLE links (id int PRIMARY KEY, a int, b int);
+INSERT INTO links VALUES (1, 1, 2), (2, 2, 3), (3, 3, 1);
+CREATE INDEX links_index ON links (a);
+CREATE VIEW chains AS SELECT x.id, y.id::char(1) AS match_id FROM links x JOIN links y ON x.a = y.b;
+DROP INDEX links_index;
