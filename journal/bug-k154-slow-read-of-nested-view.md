@@ -11,9 +11,17 @@ reads took 15 and 24 s. Two minutes after the last write the maintainers still u
 **Cause.** From thread dumps: `MaintainedFragmentReader` corrects a lagging hidden table by computing the change of its definition without state. Each join and each
 group evaluates its inputs again at both timestamps, from the base tables, so the reads multiply with each level, for maintainers too. The correction's budget counts only rows.
 
-**Failed attempt.** A budget of 512 reads, after which the reader evaluated the definition. Four reads after writes took 1.1, 1.1, 0.2 and 1.9 s instead of 9.1, 2.3, 2.2 and 1.1 s
-(one run on three busy cores). The test still failed, and a large view would have paid for a second evaluation, so the change was undone.
+**Fix, in part.** `CachingSource` keeps up to 4 MiB of the small results that one correction or maintenance step reads. A query whose correction takes over 512 reads evaluates the definition, if that
+reads at most 20,000 rows. Neither change is enough alone: with only the cache, evaluation still took seconds, and in an earlier attempt with only the budget, maintainers kept the cores busy.
 
-**Open.** The answers are right. A fix must evaluate equal subplans once, in readers and in maintainers.
+| One node on three busy cores, one run each | Before | With the cache | With both |
+|---|---|---|---|
+| Five reads after writes | 2.0 to 8.5 s | 1.0 to 4.9 s | 0.1 to 0.5 s |
+| Reads of workers during each, with those of maintainers | 211,000 to 316,000 | 21,000 to 32,000 | 3,500 to 7,200 |
 
-**Test.** An expected failure in `KnownViewIssuesTest`.
+**Cost.** A query of such a view over larger inputs wastes 512 reads and 20,000 rows.
+
+**Open.** The answers are right. With 25,000 more rows in one input, reads still took 11 s or timed out after 20 s, and the definition at most 0.8 s. Corrections that readers by key share have no such budget.
+A full fix must evaluate equal subplans once. They are separate copies in the compiled plan, so a cache by operator would not find them.
+
+**Tests.** `ViewStorageTest.readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel`, and an expected failure in `KnownViewIssuesTest`.

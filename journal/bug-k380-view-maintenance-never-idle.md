@@ -25,7 +25,9 @@ the gateway's own heartbeats, at most 20 s. Each figure is from one run on five 
 The view simulations and three system tests of views passed. The change was not merged: maintenance did not become idle, and copies still moved.
 It would also delay maintenance of the first write after an idle period by up to 2 s, during which reads pay for K154.
 
+The cache of K154 reduced the reads of its idle views from 21,600 to 6,800 a second, but every copy still polls.
+
 **Open.** No wrong answer was seen. A fix should check once per gateway which tables changed, evaluate only the copies that read them, and advance the progress
 of all others in one transaction. Liveness should not depend on the latency of commits.
 
-**Test.** None: both symptoms depend on the machine's speed, and no metric counts maintenance steps.
+**Test.** `KnownViewIssuesTest.maintenanceDoesNotPollUnchangedTablesForEachView` counts the reads of an idle node, and is expected to fail.

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow;
 
+import static dev.tidemark.dataflow.TestPlans.COMPOSITE;
 import static dev.tidemark.dataflow.TestPlans.INDEXED;
 import static dev.tidemark.dataflow.TestPlans.UNINDEXED;
 import static dev.tidemark.dataflow.TestPlans.createCall;
@@ -93,6 +94,31 @@ class ViewStorageTest {
         assertThat(database.getReads())
                 .filteredOn(read -> read.tableId() == SystemTables.VIEW_PROGRESS.id())
                 .hasSize(2);
+    }
+
+    @Test
+    void readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel() {
+        Plan definition = createScan(COMPOSITE);
+        for (int level = 0; level < 5; level++) {
+            definition = new Plan.Aggregate(
+                    TestPlans.createJoin(Plan.JoinKind.FULL, definition, 1, createScan(COMPOSITE), 2),
+                    List.of(createColumn(0)),
+                    List.of(
+                            createCall("count"),
+                            createCall("max", createColumn(5)),
+                            createCall("min", createColumn(6))));
+        }
+        LongStream.range(0, 6).forEach(key -> database.upsertRow(COMPOSITE, Row.of(key, key, key % 3, key)));
+        int id = views.createView(definition);
+        views.maintainCopies(() -> true, false);
+        database.beginTransaction();
+        LongStream.range(0, 6).forEach(key -> database.upsertRow(COMPOSITE, Row.of(key, key, key % 4, key)));
+        Map<Row, Long> expectedRows = queryRows(definition);
+        database.getReads().clear();
+
+        assertThat(queryRows(views.getView(id).plan())).isEqualTo(expectedRows);
+        // The corrections have about 50 distinct reads. The others are those of the definition, which replaces them.
+        assertThat(database.getReads()).hasSizeBetween(100, 250);
     }
 
     private void moveAllRowsToGroup(long group) {

@@ -8,7 +8,9 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.CachingSource;
 import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
@@ -51,6 +53,10 @@ final class MaintainedFragmentReader {
     /** Buffered rows may take the memory of a statement divided by this. More are left to the maintainer, or streamed. */
     private static final int BUFFER_MEMORY_DIVISOR = 4;
 
+    /** The corrections of a deeply nested view can take far more reads than this, even if its inputs have only a few rows. */
+    private static final long MAX_CORRECTION_READ_COUNT = 512;
+
+    private static final long NO_LIMIT = Long.MAX_VALUE;
     private static final long ABSENT = -1;
     private static final long FAILED = -2;
 
@@ -178,7 +184,8 @@ final class MaintainedFragmentReader {
             }
             CorrectedCopy start = base == null ? CorrectedCopy.ofStoredRows(timestamp, progress) : base;
             long rowBudget = SHARED_BUDGET_FACTOR * execution.getLimits().maxViewLagRowCount();
-            Map<Bytes, Row> changes = computeCorrections(execution, allRows.get(), progress, timestamp, rowBudget);
+            Map<Bytes, Row> changes =
+                    computeCorrections(execution, allRows.get(), progress, timestamp, rowBudget, NO_LIMIT);
             return changes == null ? null : start.addChanges(changes, keyColumns.size(), timestamp);
         } catch (MeteredSource.BudgetExceededException _) {
             return null;
@@ -284,8 +291,7 @@ final class MaintainedFragmentReader {
             if (isLastAttempt || (progress != ABSENT && progress != triedProgress)) {
                 try {
                     CorrectedCopy stored = CorrectedCopy.ofStoredRows(readTimestamp, progress);
-                    return openCorrectedRows(
-                            execution, null, stored, timestamp, isLastAttempt ? Long.MAX_VALUE : rowBudget);
+                    return openCorrectedRows(execution, null, stored, timestamp, isLastAttempt ? NO_LIMIT : rowBudget);
                 } catch (MeteredSource.BudgetExceededException _) {
                     if (isLastAttempt) {
                         return null;
@@ -319,13 +325,26 @@ final class MaintainedFragmentReader {
 
     private @Nullable UpdateCursor tryDefinition(Execution execution, long timestamp) {
         long rowBudget = BUDGET_GROWTH_FACTOR * execution.getLimits().maxViewLagRowCount();
+        List<Update> buffered = bufferDefinition(execution, timestamp, rowBudget);
+        return buffered == null ? null : openBufferedRows(buffered, execution);
+    }
+
+    /** Returns null if the definition reads more than {@code rowBudget} rows, or needs too much memory. */
+    private @Nullable List<Update> bufferDefinition(Execution execution, long timestamp, long rowBudget) {
         try (Execution metered = execution.createChild(false, new MeteredSource(execution.getSource(), rowBudget))) {
-            List<Update> buffered = bufferUpdates(rows.start(metered).loadRows(null, timestamp), metered);
-            return retainRows(
-                    Cursors.fromIterator(buffered.iterator()), Lists.transform(buffered, Update::row), execution);
+            return bufferUpdates(rows.start(metered).loadRows(null, timestamp), metered);
         } catch (MeteredSource.BudgetExceededException _) {
             return null;
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+            return null;
         }
+    }
+
+    private static UpdateCursor openBufferedRows(List<Update> buffered, Execution execution) {
+        return retainRows(Cursors.fromIterator(buffered.iterator()), Lists.transform(buffered, Update::row), execution);
     }
 
     /** Returns the net effect of {@code updates}, or throws {@link MeteredSource.BudgetExceededException} if they are large. */
@@ -365,11 +384,36 @@ final class MaintainedFragmentReader {
     /** Returns null if the definition must be evaluated, because it has errors or its changes cannot be computed. */
     private @Nullable UpdateCursor openCorrectedRows(
             Execution execution, @Nullable List<Row> keys, CorrectedCopy base, long timestamp, long rowBudget) {
+        // A write has already tried whether the definition is small.
+        long readBudget = execution.readsCommittedSnapshot() ? MAX_CORRECTION_READ_COUNT : NO_LIMIT;
+        try {
+            return correctStoredRows(execution, keys, base, timestamp, rowBudget, readBudget);
+        } catch (MeteredSource.BudgetExceededException e) {
+            if (!e.isReadBudget()) {
+                throw e;
+            }
+        }
+        List<Update> computed =
+                bufferDefinition(execution, timestamp, execution.getLimits().maxViewLagRowCount());
+        return computed != null
+                        && computed.stream()
+                                .noneMatch(update -> ErrorRows.isError(update.row(), fragment.getAdditiveWidth()))
+                ? openBufferedRows(computed, execution)
+                : correctStoredRows(execution, keys, base, timestamp, rowBudget, NO_LIMIT);
+    }
+
+    private @Nullable UpdateCursor correctStoredRows(
+            Execution execution,
+            @Nullable List<Row> keys,
+            CorrectedCopy base,
+            long timestamp,
+            long rowBudget,
+            long readBudget) {
         ReadSpec spec = copies.createTableSpec(keys, execution.getContext());
         UpdateCursor stored = openStoredRows(execution, spec, base.storedTimestamp());
         Map<Bytes, Row> corrections = null;
         try {
-            corrections = computeCorrections(execution, rows, base.timestamp(), timestamp, rowBudget);
+            corrections = computeCorrections(execution, rows, base.timestamp(), timestamp, rowBudget, readBudget);
         } finally {
             if (corrections == null) {
                 stored.close();
@@ -387,9 +431,13 @@ final class MaintainedFragmentReader {
 
     /** Returns the change of {@code definition} from {@code progress}, or null if it has errors or cannot be computed. */
     private @Nullable Map<Bytes, Row> computeCorrections(
-            Execution execution, Node definition, long progress, long timestamp, long rowBudget) {
+            Execution execution, Node definition, long progress, long timestamp, long rowBudget, long readBudget) {
         Map<Bytes, Row> corrections = new HashMap<>();
-        try (Execution metered = execution.createChild(true, new MeteredSource(execution.getSource(), rowBudget))) {
+        try (MemoryContext cacheMemory = execution.getLimits().memory().createChild();
+                Execution metered = execution.createChild(
+                        true,
+                        new MeteredSource(
+                                new CachingSource(execution.getSource(), cacheMemory), rowBudget, readBudget))) {
             Operator operator = resumeNode(definition, metered);
             long sign = Long.signum(timestamp - progress);
             UpdateCursor changes = FragmentChanges.refuseRetractedErrors(

@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.FragmentChanges;
 import dev.tidemark.dataflow.operator.MeteredSource;
+import dev.tidemark.dataflow.source.CachingSource;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -201,6 +202,7 @@ final class CopyMaintainer implements AutoCloseable {
         WideningGuard guard = new WideningGuard();
         DataflowLimits shareLimits = sources.size() == 1 ? limits : limits.divideAmong(sources.size());
         List<UpdateCursor> cursors = sources.stream()
+                .map(source -> new CachingSource(source, limits.memory()))
                 .map(source -> compiled.computeChanges(
                         createEnvironment(guard.observeSource(source), shareLimits), progress, timestamp))
                 .toList();

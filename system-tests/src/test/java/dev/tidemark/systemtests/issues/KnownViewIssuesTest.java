@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.issues;
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -26,6 +27,7 @@ class KnownViewIssuesTest {
                     create index on labels(a,b);
                     insert into labels values
                         (0,4,1,'ab'),(1,1,0,'ab'),(6,2,0,''),(3,4,1,'ab'),(2,0,null,'b'),(7,4,0,'ab'),(4,3,null,null),(5,0,0,'b');
+                    insert into labels select n,n,n,n::text from generate_series(100,25000) n;
                     create materialized view labeled_events as select x2.id c0,case when least(x3.b,nullif(x3.id,x2.id)) = x2.id
                         then x3.t else case when (x1.t > x3.t and not (x3.a is null)) then x3.t  end end c1 from events x1 right
                         join events x2 on x1.t < x2.t left join labels x3 on x1.t = x3.t;
@@ -54,6 +56,29 @@ class KnownViewIssuesTest {
                     "K154",
                     () -> assertThatCode(() -> readLong(client, "SELECT count(*) FROM running_counts"))
                             .doesNotThrowAnyException());
+        }
+    }
+
+    @Test
+    void maintenanceDoesNotPollUnchangedTablesForEachView() throws Exception {
+        int viewCount = 20;
+        try (TestCluster cluster = TestCluster.start(1);
+                Connection client = cluster.connect()) {
+            executeAll(client, "CREATE TABLE items (id int PRIMARY KEY, parent_id int)");
+            for (int index = 0; index < viewCount; index++) {
+                executeAll(
+                        client,
+                        "CREATE MATERIALIZED VIEW counts_" + index
+                                + " AS SELECT count(*) FROM items a JOIN items b ON b.parent_id = a.id");
+            }
+            TestCluster.waitUntil(
+                    "the hidden tables are being built",
+                    () -> sumCounter(cluster, "tidemark_view_builds_total") >= viewCount);
+            double firstReadCount = sumCounter(cluster, "tidemark_worker_reads_total");
+            Thread.sleep(Duration.ofSeconds(2));
+            double idleReadCount = sumCounter(cluster, "tidemark_worker_reads_total") - firstReadCount;
+
+            allowFailure("K380", () -> assertThat(idleReadCount).isLessThan(10 * viewCount));
         }
     }
 }
