@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.Values;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
@@ -224,7 +225,7 @@ final class JoinMatcher {
         }
         Row pair = left.row().concat(right.row());
         try {
-            boolean isMatch = residual == null || residual.isTrue(pair, context);
+            boolean isMatch = residual == null || evaluateResidual(residual, pair, context);
             if (isMatch && outputsPairs) {
                 output.add(new Update(pair, Math.multiplyExact(left.diff(), right.diff())));
             }
@@ -234,6 +235,12 @@ final class JoinMatcher {
             addError(left, right, e.getError(), output);
             return false;
         }
+    }
+
+    /** One left row may have any number of pairs, so the checks between batches do not bound the time. */
+    private static boolean evaluateResidual(Evaluator residual, Row pair, StatementContext context) {
+        MemoryContext.getCurrent().throwIfCancelled();
+        return residual.isTrue(pair, context);
     }
 
     Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {
@@ -277,7 +284,8 @@ final class JoinMatcher {
 
     private boolean isMatch(Row left, Row right, StatementContext context) {
         try {
-            return !rightKeys.isError(right) && (residual == null || residual.isTrue(left.concat(right), context));
+            return !rightKeys.isError(right)
+                    && (residual == null || evaluateResidual(residual, left.concat(right), context));
         } catch (SqlException e) {
             e.throwIfAbort();
             return false;

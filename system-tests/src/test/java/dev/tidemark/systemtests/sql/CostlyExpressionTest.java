@@ -85,6 +85,25 @@ class CostlyExpressionTest {
         }
     }
 
+    /** Each array is the single row of a join's input, so one join key has all pairs. */
+    @Test
+    void costlyJoinConditionObeysTheTimeout() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE crates (id int PRIMARY KEY, code int)",
+                "INSERT INTO crates SELECT n, -n FROM generate_series(1, 100000) n",
+                "SET statement_timeout = '1s'");
+        client.setNetworkTimeout(Runnable::run, 20_000);
+
+        for (String statement : List.of(
+                "SELECT id FROM crates WHERE code <> ALL (ARRAY(SELECT id FROM crates))",
+                "DELETE FROM crates WHERE array_position(ARRAY(SELECT id FROM crates), code) > 0")) {
+            assertThatThrownBy(() -> executeAll(client, statement))
+                    .as(statement)
+                    .hasFieldOrPropertyWithValue("SQLState", "57014");
+        }
+    }
+
     @Test
     void jsonbKeysAreLookedUpWithinTheTimeout() throws Exception {
         client.setNetworkTimeout(Runnable::run, 30_000);
