@@ -152,15 +152,15 @@ class MemoryBoundsTest extends SingleNodeFixture {
         await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
     }
 
-    /** Each plan has a short encoding and 800 expressions. */
+    /** Each plan has a short encoding and 200 expressions. */
     @ParameterizedTest
     @ValueSource(strings = {"", "WHERE id = 1"})
     void distinctPlansOfQueriesCountUntilTheirTransactionEnds(String clause) throws Exception {
         executeAll(connection, "CREATE TABLE sizes (id int PRIMARY KEY)", "BEGIN");
-        for (int index = 0; index < 200; index++) {
-            executeAll(connection, "SELECT id AS c%d%s FROM sizes %s".formatted(index, ", -id".repeat(400), clause));
+        for (int index = 0; index < 1_000; index++) {
+            executeAll(connection, "SELECT id AS c%d%s FROM sizes %s".formatted(index, ", -id".repeat(100), clause));
         }
-        assertThat(readUsedMemoryBytes()).isGreaterThan(8_000_000);
+        assertThat(readUsedMemoryBytes()).isGreaterThan(12_000_000);
         executeAll(connection, "COMMIT");
         await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
     }

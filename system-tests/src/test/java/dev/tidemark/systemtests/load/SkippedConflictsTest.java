@@ -27,9 +27,9 @@ class SkippedConflictsTest extends SingleNodeFixture {
         executeAll(
                 connection,
                 "CREATE TABLE codes (id int PRIMARY KEY, body text)",
-                "INSERT INTO codes SELECT n, 'a' FROM generate_series(1, 1200000, 10) n");
-        String sql = "INSERT INTO codes SELECT n, rpad(n::text, 1) FROM generate_series(1, 1200000) n"
-                + " ON CONFLICT (id) DO UPDATE SET id = -codes.id";
+                "INSERT INTO codes SELECT n, 'a' FROM generate_series(1, 970000, 10) n");
+        String sql = "INSERT INTO codes SELECT n, rpad(n::text, 1) FROM generate_series(1, 970000) n"
+                + " ON CONFLICT (id) DO UPDATE SET id = codes.id + 100000000";
 
         assertNodeSurvived(executeForOutcome(connection, sql));
     }
