@@ -8,7 +8,7 @@
 
 **Fix.** Before a write, DDL or SAVEPOINT runs, each bound query gets a `BoundSnapshot`: its transaction and the number of writes so far. Nothing else changes what it reads, because a transaction has one snapshot.
 The query runs at its Execute, on an overlay of only those writes, and COMMIT validates it at that position. A split pipeline can commit before the Execute, so there the snapshot also keeps the overlay.
-No commit has validated such a query, so it applies the overlay to the state just before the commit. The tester of this fix, a model, showed that the snapshot gave a state that never existed.
+No commit has validated such a query, so it applies the overlay to the state just before the commit, which is then its `tidemark.read_timestamp`. The tester of this fix, a model, showed that the snapshot gave a state that never existed.
 
 **Failed attempt.** The first fix started and suspended the query before the write. It had to leave out queries with side effects, used the time zone of that moment, and made COMMIT validate rows that the client never fetched, so an unused cursor could cause 40001 or a timeout.
 Its tester, a model, found that pipelines without BEGIN were left out, and that other portals did not belong to the savepoint of their Bind. Both are fixed.

@@ -6,8 +6,9 @@
 
 **Cause.** The portal pinned its columns when it started, although the client knew none, and DDL could commit before its snapshot.
 
-**Fix.** The first portal of a statement pins its columns when it sends its result. Later ones pin them at their start, as before.
+**Fix.** The first portal of a statement pins its columns when it sends its result. Later ones pin them at their start, as before ([K407](bug-k407-columns-change-inside-a-transaction.md)).
+The tester of this fix, a model, found that a portal with a format code for each column then got 08P01. It gets 0A000, as it did before.
 
 **Cost.** None. The first execution saves a call to the leader.
 
-**Test.** `ConcurrentDefinitionTest.firstUndescribedExecutionReturnsTheLatestColumns`.
+**Test.** `ConcurrentDefinitionTest.firstUndescribedExecutionReturnsTheLatestColumns` and `portalWithAFormatForEachColumnReportsAChangedResultType`.

@@ -86,7 +86,7 @@ public record Statement(
     }
 
     /** Returns the timestamp of the committed rows that the statement reads, in a transaction with {@code snapshotTimestamp}. */
-    long selectReadTimestamp(long snapshotTimestamp) {
+    public long selectReadTimestamp(long snapshotTimestamp) {
         return readPosition != null && readPosition.commitTimestamp() > snapshotTimestamp
                 ? readPosition.commitTimestamp() - 1
                 : snapshotTimestamp;

@@ -134,7 +134,7 @@ final class Portal {
     /** Plans the statement again if {@code catalog} has another version, and returns the plan. */
     CompiledStatement updatePlan(Catalog catalog) {
         if (compiled.catalogVersion() != catalog.version()) {
-            CompiledStatement replanned = checkFormats(statement.getPlan(catalog));
+            CompiledStatement replanned = checkReplanned(statement.getPlan(catalog));
             if (compiled.getAction() instanceof Action.CopyIn copy
                     && !copy.columns().equals(((Action.CopyIn) replanned.getAction()).columns())) {
                 throw new SqlException(
@@ -153,7 +153,16 @@ final class Portal {
 
     /** Replaces the plan of a portal that has not started by the last one of its statement. */
     void adoptStatementPlan() {
-        compiled = checkFormats(statement.getLastPlan());
+        compiled = checkReplanned(statement.getLastPlan());
+    }
+
+    /** Format codes that fitted at Bind show that the client relies on the number of columns. */
+    private CompiledStatement checkReplanned(CompiledStatement plan) {
+        List<ResultColumn> columns = plan.planned().columns();
+        if (columns != null && !resultFormats.fitsCount(columns.size())) {
+            throw MessageWriter.RESULT_TYPE_CHANGED.toException();
+        }
+        return plan;
     }
 
     private CompiledStatement checkFormats(CompiledStatement plan) {

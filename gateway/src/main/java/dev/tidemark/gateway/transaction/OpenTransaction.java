@@ -165,7 +165,7 @@ final class OpenTransaction {
                 return retainResult(new StatementResult(
                         0, ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
             } finally {
-                reportReadTimestamp();
+                reportReadTimestamp(statement);
             }
         });
     }
@@ -225,7 +225,7 @@ final class OpenTransaction {
                 }
                 throw e;
             } finally {
-                reportReadTimestamp();
+                reportReadTimestamp(statement);
             }
         });
         bufferedCount++;
@@ -355,9 +355,9 @@ final class OpenTransaction {
         return resources.activity().getCancellation();
     }
 
-    private void reportReadTimestamp() {
+    private void reportReadTimestamp(Statement statement) {
         if (transaction.getReadTimestamp() != 0) {
-            resources.settings().setReadTimestamp(transaction.getReadTimestamp());
+            resources.settings().setReadTimestamp(statement.selectReadTimestamp(transaction.getReadTimestamp()));
         }
     }
 

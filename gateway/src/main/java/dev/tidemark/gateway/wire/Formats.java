@@ -18,9 +18,13 @@ public final class Formats {
         return binary.length != 0 && binary[binary.length == 1 ? 0 : index];
     }
 
+    public boolean fitsCount(int valueCount) {
+        return binary.length <= 1 || binary.length == valueCount;
+    }
+
     /** Throws 08P01 unless the codes fit {@code valueCount} values. */
     public void checkCount(int valueCount, String valueKind) {
-        if (binary.length > 1 && binary.length != valueCount) {
+        if (!fitsCount(valueCount)) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
                     "bind message has %d format codes for %d %s".formatted(binary.length, valueCount, valueKind));

@@ -80,6 +80,8 @@ class BoundPortalTest extends ProtocolFixture {
         observer.runQuery(INCREMENT);
         client.addStatements(committingStatement);
         assertThat(executePortal()).endsWith("D(0=1 1=0) C(SELECT 1) Z(I)");
+        assertThat(Long.parseLong(client.getParameter("tidemark.read_timestamp")))
+                .isGreaterThanOrEqualTo(observer.getCommitTimestamp());
     }
 
     @Test

@@ -1,8 +1,10 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.gateway.WireClient;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,5 +47,31 @@ class ConcurrentDefinitionTest extends ProtocolFixture {
 
         observer.runQuery("ALTER TABLE widened DROP COLUMN added; DELETE FROM widened");
         assertThat(client.addBind("", "insert").addExecute("", 0).sync()).endsWith("E(0A000) Z(I)");
+    }
+
+    @Test
+    void portalWithAFormatForEachColumnReportsAChangedResultType() {
+        client.runQuery("CREATE TABLE formatted (a int, b int); BEGIN");
+        client.addParse("", "SELECT * FROM formatted")
+                .addMessage('B', "portal", "", (short) 0, (short) 0, (short) 2, (short) 0, (short) 0)
+                .sync();
+        observer.runQuery("ALTER TABLE formatted ADD COLUMN c int");
+        assertThat(client.addExecute("portal", 0).sync()).isEqualTo("E(0A000) Z(E)");
+    }
+
+    /** In PostgreSQL the ALTER TABLE waits for the end of the pipeline. */
+    @Test
+    void statementThatRunsTwiceInAPipelineDoesNotFail() throws Exception {
+        client.runQuery("CREATE TABLE repeated (id int)");
+        client.addParse("", "SELECT * FROM repeated")
+                .addBind("", "")
+                .addExecute("", 0)
+                .addMessage('H')
+                .readUntil('C');
+        try (WireClient sameGateway = connect(1)) {
+            sameGateway.runQuery("ALTER TABLE repeated ADD COLUMN added int");
+        }
+        String response = client.addBind("", "").addExecute("", 0).sync();
+        expectFailure("K407", () -> assertThat(response).endsWith("C(SELECT 0) Z(I)"));
     }
 }
