@@ -10,6 +10,6 @@
 
 **Sibling.** The gateway compared each returned row with the whole array parameter, so 200,000 matching rows took over 40 s, also by primary key. `SortedArraySearch` sorts a long array once for each statement, and they take 0.9 s.
 
-**Cost.** A page of such a read can occupy a thread for up to 2 s. Each page of 256 KB still carries all keys: through an index, 200,000 matching rows take 6 s, and 600,000 over 40 s. A join with `unnest` looks its keys up in batches.
+**Cost.** A page of such a read can occupy a thread for up to 2 s. Each page of 256 KB still carries all keys: through an index, 200,000 matching rows take 6 s, and 600,000 over 40 s. That, and slow writes, remain as [K423](bug-k423-write-by-long-index-list.md).
 
 **Tests.** `indexLookUpOfALongListCompletes` and `comparisonWithALongArrayParameterCompletes` in `LargeQueryTest`.
