@@ -11,6 +11,9 @@ so a slow replica never did. Meanwhile it truncated its log past the retained ch
 **Fix.** `RetainedCheckpoints` also keeps the next checkpoint until the replica has passed it, and a replica truncates only up to the timestamp that it has reported. The next checkpoint
 is then never below the replica's snapshot. The partition replays from it, or rolls it back by the replica's lag.
 
+That was not enough on a busy machine with a history retention of 5 s, where 6 and 14 of 36 replicas still failed. A pass of the worker's maintenance, which advanced the
+links, took up to 18 s and missed most checkpoints. Now each checkpoint also advances them when it is written.
+
 **Rejected.** Limiting truncation to the retained checkpoints. That covers any lag, but heartbeats would need them for each partition and log replica, and a worker that
 retains nothing would let the log grow without bound.
 
@@ -18,4 +21,4 @@ retains nothing would let the log grow without bound.
 
 **Remaining.** A survivor that lagged by more than `history-retention-seconds`, or that failed between installing the leader's snapshot and its next heartbeat, has the limits of K65.
 
-**Tests.** `CheckpointRollbackTest.returnsToALogReplicaThatNeverReachesTheCurrentCheckpoint` and `ClusterControllerTest.letsNoLogReplicaTruncatePastItsReportedTimestamp`.
+**Tests.** `returnsToALogReplicaThatNeverReachesTheCurrentCheckpoint` and `retainsACheckpointThatMaintenanceHasNotSeen` in `CheckpointRollbackTest`, and `ClusterControllerTest.letsNoLogReplicaTruncatePastItsReportedTimestamp`.

@@ -38,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -195,8 +196,10 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();
-                Map<Integer, Long> logTimestampsByNodeId =
-                        logTimestamps.getTimestampsFor(replica.getAppliedTimestamp());
+                Supplier<Map<Integer, Long>> source =
+                        () -> logTimestamps.getTimestampsFor(replica.getAppliedTimestamp());
+                replica.setLogTimestampSource(source);
+                Map<Integer, Long> logTimestampsByNodeId = source.get();
                 if (!logTimestampsByNodeId.isEmpty()) {
                     replica.advanceRetainedCheckpoints(logTimestampsByNodeId);
                 }

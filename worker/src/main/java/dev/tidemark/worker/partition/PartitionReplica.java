@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of one partition. Methods may be called by any thread unless they name the apply thread. */
@@ -196,6 +197,11 @@ public final class PartitionReplica implements AutoCloseable {
     public void runMaintenance() throws IOException {
         startCompactions();
         getDirectory().deleteUnpinnedRuns();
+    }
+
+    /** Sets where each new checkpoint gets the argument of {@link #advanceRetainedCheckpoints}. */
+    public void setLogTimestampSource(Supplier<Map<Integer, Long>> source) {
+        retainedCheckpoints.setLogTimestampSource(source);
     }
 
     /** Updates the {@link RetainedCheckpoints}, given the last timestamp of every log replica, or 0 for one that has not reported it. */

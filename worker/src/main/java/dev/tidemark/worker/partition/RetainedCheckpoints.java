@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +27,7 @@ import java.util.stream.Collectors;
  * the replica has truncated its log past the first, the partition replays from the next one, or rolls that one back.
  *
  * <p>{@code retained-NODE} and {@code retained-NODE-next} are hard links to these manifests, and {@code ID.retained} to a run that the current manifest no longer lists.
- * Any thread may call {@link #replaceManifest} and {@link #advanceTo}. The other methods require that the replica is closed.
+ * Any thread may call {@link #setLogTimestampSource}, {@link #replaceManifest} and {@link #advanceTo}. The other methods require that the replica is closed.
  */
 final class RetainedCheckpoints {
     private static final String MANIFEST_PREFIX = "retained-";
@@ -38,6 +39,10 @@ final class RetainedCheckpoints {
     private final Map<Path, Manifest> manifestsByLink = new HashMap<>();
     private final Set<Path> runLinks = new HashSet<>();
     private Manifest current;
+    private volatile Supplier<Map<Integer, Long>> logTimestampSource = Map::of;
+
+    /** Whether some of {@link #runLinks} may be unlisted. */
+    private boolean hasAdvanced;
 
     /** Reads the checkpoints that are retained in {@code directory}, whose manifest is {@code current}. */
     RetainedCheckpoints(Path directory, Manifest current) throws IOException {
@@ -67,6 +72,10 @@ final class RetainedCheckpoints {
                 .collect(Collectors.toSet());
     }
 
+    void setLogTimestampSource(Supplier<Map<Integer, Long>> source) {
+        logTimestampSource = source;
+    }
+
     /** Makes {@code next} the current manifest, durably. */
     void replaceManifest(Manifest next) throws IOException {
         lock.lock();
@@ -78,6 +87,8 @@ final class RetainedCheckpoints {
             }
             Manifest.getFile(directory).write(next);
             current = next;
+            // On a busy disk, many checkpoints can pass between two calls of advanceTo.
+            advanceAllLinks(logTimestampSource.get());
         } finally {
             lock.unlock();
         }
@@ -93,20 +104,26 @@ final class RetainedCheckpoints {
         }
         try {
             Set<Path> obsoleteLinks = new HashSet<>(manifestsByLink.keySet());
-            boolean hasAdvanced = false;
-            for (Map.Entry<Integer, Long> logReplica : logTimestampsByNodeId.entrySet()) {
-                Path link = directory.resolve(MANIFEST_PREFIX + logReplica.getKey());
-                Path nextLink = directory.resolve(link.getFileName() + NEXT_SUFFIX);
-                obsoleteLinks.remove(link);
-                obsoleteLinks.remove(nextLink);
-                hasAdvanced |= advanceLinks(link, nextLink, logReplica.getValue());
-            }
+            obsoleteLinks.removeAll(advanceAllLinks(logTimestampsByNodeId));
             if (hasAdvanced || !obsoleteLinks.isEmpty()) {
+                hasAdvanced = false;
                 deleteCheckpoints(obsoleteLinks);
             }
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Returns the links of the nodes in {@code logTimestampsByNodeId}. */
+    private Set<Path> advanceAllLinks(Map<Integer, Long> logTimestampsByNodeId) throws IOException {
+        Set<Path> links = new HashSet<>();
+        for (Map.Entry<Integer, Long> logReplica : logTimestampsByNodeId.entrySet()) {
+            Path link = directory.resolve(MANIFEST_PREFIX + logReplica.getKey());
+            Path nextLink = directory.resolve(link.getFileName() + NEXT_SUFFIX);
+            links.addAll(List.of(link, nextLink));
+            hasAdvanced |= advanceLinks(link, nextLink, logReplica.getValue());
+        }
+        return links;
     }
 
     /** Returns whether {@code link} has advanced. */

@@ -219,6 +219,23 @@ class CheckpointRollbackTest {
     }
 
     @Test
+    void retainsACheckpointThatMaintenanceHasNotSeen() throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
+        ClusterState state = computeState(log);
+        try (TestReplica replica = new TestReplica()) {
+            replica.getReplica().setLogTimestampSource(() -> Map.of(1, state.lastTimestamp()));
+            log.applyTo(replica.getReplica());
+            replica.getReplica().writeCheckpoint();
+            dropTablesAndHistory(log);
+            log.applyTo(replica.getReplica());
+
+            assertThat(replica.tryRollBack(state, state.lastTimestamp())).isNull();
+            assertThat(replica.getReplica().getAppliedTimestamp()).isEqualTo(state.lastTimestamp());
+        }
+    }
+
+    @Test
     void undoesAPurge() throws IOException {
         TestLog log = new TestLog(1);
         log.appendEntry();
