@@ -19,3 +19,7 @@ INSERT INTO links VALUES (1, 1, 2), (2, 2, 3), (3, 3, 1);
 CREATE INDEX links_index ON links (a);
 CREATE VIEW chains AS SELECT x.id, y.id::char(1) AS match_id FROM links x JOIN links y ON x.a = y.b;
 DROP INDEX links_index;
+CREATE TABLE flights (id int PRIMARY KEY, departure timestamptz, zone_name text);
+INSERT INTO flights VALUES (1, '2027-01-01 12:00+00', 'Asia/Tokyo');
+CREATE MATERIALIZED VIEW local_times AS SELECT departure AT TIME ZONE zone_name FROM flights;
+CREATE MATERIALIZED VIEW office_times AS SELECT departure AT TIME ZONE 'Asia/Tokyo' AS a, departure AT TIME ZONE 'Europe/Berlin' AS b FROM flights;

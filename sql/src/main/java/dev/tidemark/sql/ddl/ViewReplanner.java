@@ -45,6 +45,9 @@ final class ViewReplanner {
     /** Every refused view tries this many, while logins wait for the upgrade. */
     private static final int MAX_FALLBACK_PROPOSAL_COUNT = 100;
 
+    /** Ends the identifier of the second version of a function, whose last argument is the session's time zone. */
+    private static final String SESSION_ZONE_SUFFIX = ",#2,$zone)";
+
     private static final Comparator<Candidate> MOST_USES_FIRST =
             Comparator.comparing(Candidate::missingUses, MissingUses.FEWEST_FIRST);
 
@@ -55,6 +58,7 @@ final class ViewReplanner {
     private final PlanTerms storedTerms;
     private final List<StoredColumn> storedColumns;
     private final ColumnUses storedUses;
+    private final Set<String> storedFunctions = new HashSet<>();
     private final List<Candidate> candidates = new ArrayList<>();
 
     /** The {@link #candidates}, and those that were left out because their renames bring the terms no closer to the stored ones. */
@@ -130,6 +134,13 @@ final class ViewReplanner {
         query = StatementParser.parseQuery(stored.queryText());
         storedTerms = new PlanTerms(stored);
         storedUses = new ColumnUses(stored.plan());
+        Plans.visitExpressions(
+                stored.plan(),
+                expression -> Expressions.visitNodes(expression, node -> {
+                    if (node instanceof Expression.Call call) {
+                        storedFunctions.add(call.function());
+                    }
+                }));
         storedRows = new UnorderedPlan(stored.plan());
         storedColumns = storedTerms.listColumns().stream()
                 .filter(column -> stored.dependencyIds().contains(column.tableId()))
@@ -381,6 +392,9 @@ final class ViewReplanner {
                         node -> Plans.listOwnExpressions(node).stream().anyMatch(ViewReplanner::readsTime))) {
             bound = bound.withStorage(deferTimeLiterals(bound.plan()), null);
         }
+        if (stored.materialized()) {
+            bound = bound.withStorage(restoreZoneIndependentCalls(bound.plan()), null);
+        }
         CreationContexts inference = new CreationContexts(stored, bound.plan());
         boolean requiresEqualTerms = !inference.isExhaustive();
         for (StatementContext creation :
@@ -438,6 +452,26 @@ final class ViewReplanner {
                         node -> Intrinsics.isLiteral(node) && readsTime(node)
                                 ? Expressions.getChildren(node).getFirst()
                                 : node));
+    }
+
+    /** The first versions of {@code AT TIME ZONE} and {@code date_trunc} in a named zone ignore the session's zone, so no stored constant shows it. */
+    private Plan restoreZoneIndependentCalls(Plan plan) {
+        return Plans.mapNode(
+                plan,
+                this::restoreZoneIndependentCalls,
+                expression -> Expressions.rewrite(expression, node -> {
+                    if (node instanceof Expression.Call call && call.function().endsWith(SESSION_ZONE_SUFFIX)) {
+                        String firstVersion = call.function().replace(SESSION_ZONE_SUFFIX, ")");
+                        if (storedFunctions.contains(firstVersion)) {
+                            return new Expression.Call(
+                                    firstVersion,
+                                    List.copyOf(call.arguments()
+                                            .subList(0, call.arguments().size() - 1)),
+                                    call.type());
+                        }
+                    }
+                    return node;
+                }));
     }
 
     private static boolean readsTime(Expression expression) {

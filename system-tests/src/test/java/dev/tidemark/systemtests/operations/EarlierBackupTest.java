@@ -113,6 +113,19 @@ class EarlierBackupTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void viewsThatNameTheirTimeZonesNeedNoZoneOfTheirSession(String release) throws Exception {
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("renamed-columns-" + release, target);
+            assertThat(SampleDatabase.queryText(connection, "TABLE local_times"))
+                    .isEqualTo("2027-01-01 21:00:00");
+            assertThat(SampleDatabase.queryText(connection, "TABLE office_times"))
+                    .isEqualTo("2027-01-01 21:00:00 2027-01-01 13:00:00");
+        }
+    }
+
     @Test
     void startAwaitsTheUpgradeOfViews() throws Exception {
         try (TestCluster cluster = TestCluster.start(1);
