@@ -8,4 +8,9 @@
 
 **Fix.** A join checks before each evaluation of its condition. The comparison itself still takes quadratic time, as in PostgreSQL.
 
-**Test.** `CostlyExpressionTest.costlyJoinConditionObeysTheTimeout`, which reached its socket timeout without the fix.
+The first fix polled the session's memory context. Its tester, a model, showed that a timeout in an atomic batch was then reported for an earlier statement with such a join: those statements are evaluated
+again under a cancellation of their own. Running that evaluation in the transaction's memory context did not help, because it shares the session's cancellation. The join now polls that of its dataflow.
+
+**Cost.** A fold on the sequencer pays 4 steps for each pair.
+
+**Tests.** `CostlyExpressionTest.costlyJoinConditionObeysTheTimeout`, which reached its socket timeout without the fix, and `BatchTimeoutTest`, which failed with the first fix.

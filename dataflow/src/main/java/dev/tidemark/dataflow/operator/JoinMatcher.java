@@ -7,7 +7,6 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.Values;
-import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
@@ -92,24 +91,24 @@ final class JoinMatcher {
     }
 
     /** Adds the output for the update {@code left}, whose key is {@code key}. */
-    void joinRow(Update left, @Nullable Bytes key, RowIndex right, StatementContext context, List<Update> output) {
+    void joinRow(Update left, @Nullable Bytes key, RowIndex right, Execution execution, List<Update> output) {
         if (leftKeys.isError(left.row())) {
             output.add(new Update(widenLeftError(left.row()), left.diff()));
             return;
         }
-        finishRow(left, key != null && joinPairs(left, key, right, context, output) > 0, output);
+        finishRow(left, key != null && joinPairs(left, key, right, execution, output) > 0, output);
     }
 
     /** Returns the output of {@link #joinRow} on demand, for a {@code right} that {@link #needsStreaming}, from its {@code candidates} for {@code left}. */
     Iterator<Update> iterateOutput(
-            Update left, @Nullable Bytes key, RowIndex right, Iterator<Update> candidates, StatementContext context) {
+            Update left, @Nullable Bytes key, RowIndex right, Iterator<Update> candidates, Execution execution) {
         if (key == null) {
             List<Update> output = new ArrayList<>(1);
-            joinRow(left, null, right, context, output);
+            joinRow(left, null, right, execution, output);
             return output.iterator();
         }
         return iteratePairs(
-                left, right, candidates, context, (output, matchCount) -> finishRow(left, matchCount > 0, output));
+                left, right, candidates, execution, (output, matchCount) -> finishRow(left, matchCount > 0, output));
     }
 
     /** Returns the output of {@link #joinPairs} on demand, followed by what {@code finisher} adds for the signed number of matches. */
@@ -117,7 +116,7 @@ final class JoinMatcher {
             Update left,
             RowIndex right,
             Iterator<Update> candidates,
-            StatementContext context,
+            Execution execution,
             ObjLongConsumer<List<Update>> finisher) {
         List<Update> output = new ArrayList<>(1);
         return new AbstractIterator<>() {
@@ -128,7 +127,7 @@ final class JoinMatcher {
             protected @Nullable Update computeNext() {
                 while (output.isEmpty() && candidates.hasNext()) {
                     Update candidate = candidates.next();
-                    matchCount += joinPair(left, candidate, context, output) ? candidate.diff() : 0;
+                    matchCount += joinPair(left, candidate, execution, output) ? candidate.diff() : 0;
                 }
                 if (output.isEmpty() && !finished) {
                     finished = true;
@@ -158,12 +157,12 @@ final class JoinMatcher {
             long matchChange,
             RowIndex current,
             SpilledMatches matches,
-            StatementContext context,
+            Execution execution,
             List<Update> output) {
         if (matchChange == 0 || !testsExistence()) {
             return;
         }
-        long matchCount = countMatches(left.row(), key, current, matches, Math.max(matchChange, 0) + 1, context);
+        long matchCount = countMatches(left.row(), key, current, matches, Math.max(matchChange, 0) + 1, execution);
         if (matchCount == 0 || matchCount == matchChange) {
             boolean appears = (matchCount > 0) == (kind == Plan.JoinKind.SEMI);
             addExistenceRow(left.row(), appears ? left.diff() : -left.diff(), output);
@@ -199,11 +198,11 @@ final class JoinMatcher {
     }
 
     /** Adds the joined rows and the errors of all pairs, and returns the signed number of matches. */
-    long joinPairs(Update left, Bytes key, RowIndex index, StatementContext context, List<Update> output) {
+    long joinPairs(Update left, Bytes key, RowIndex index, Execution execution, List<Update> output) {
         RowBucket bucket = index.getBucket(key);
         long matchCount = bucket.getUnlistedCount();
-        for (Update right : selectCandidates(left.row(), bucket, context)) {
-            matchCount += joinPair(left, right, context, output) ? right.diff() : 0;
+        for (Update right : selectCandidates(left.row(), bucket, execution.getContext())) {
+            matchCount += joinPair(left, right, execution, output) ? right.diff() : 0;
         }
         addUnknownKeyErrors(left, index, output);
         return matchCount;
@@ -218,14 +217,14 @@ final class JoinMatcher {
     }
 
     /** Adds the joined row or the error of two rows with equal keys, and returns whether they match. */
-    boolean joinPair(Update left, Update right, StatementContext context, List<Update> output) {
+    boolean joinPair(Update left, Update right, Execution execution, List<Update> output) {
         if (rightKeys.isError(right.row())) {
             addError(left, right, ErrorRows.getError(right.row()), output);
             return false;
         }
         Row pair = left.row().concat(right.row());
         try {
-            boolean isMatch = residual == null || evaluateResidual(residual, pair, context);
+            boolean isMatch = residual == null || evaluateResidual(residual, pair, execution);
             if (isMatch && outputsPairs) {
                 output.add(new Update(pair, Math.multiplyExact(left.diff(), right.diff())));
             }
@@ -238,9 +237,9 @@ final class JoinMatcher {
     }
 
     /** One left row may have any number of pairs, so the checks between batches do not bound the time. */
-    private static boolean evaluateResidual(Evaluator residual, Row pair, StatementContext context) {
-        MemoryContext.getCurrent().throwIfCancelled();
-        return residual.isTrue(pair, context);
+    private static boolean evaluateResidual(Evaluator residual, Row pair, Execution execution) {
+        execution.getEnvironment().getCancellation().throwIfCancelled();
+        return residual.isTrue(pair, execution.getContext());
     }
 
     Iterable<Update> selectCandidates(Row left, RowBucket bucket, StatementContext context) {
@@ -265,27 +264,23 @@ final class JoinMatcher {
 
     /** Counts the matches of {@code left}, and may stop once it has found {@code sufficientCount}. */
     private long countMatches(
-            Row left,
-            Bytes key,
-            RowIndex index,
-            SpilledMatches matches,
-            long sufficientCount,
-            StatementContext context) {
+            Row left, Bytes key, RowIndex index, SpilledMatches matches, long sufficientCount, Execution execution) {
         long matchCount = countsOnly ? index.getBucket(key).getUnlistedCount() : 0;
         Iterator<Update> candidates = needsStreaming(index)
                 ? matches.iterateCandidates(left, key, index)
-                : selectCandidates(left, index.getBucket(key), context).iterator();
+                : selectCandidates(left, index.getBucket(key), execution.getContext())
+                        .iterator();
         while (matchCount < sufficientCount && candidates.hasNext()) {
             Update right = candidates.next();
-            matchCount += isMatch(left, right.row(), context) ? right.diff() : 0;
+            matchCount += isMatch(left, right.row(), execution) ? right.diff() : 0;
         }
         return matchCount;
     }
 
-    private boolean isMatch(Row left, Row right, StatementContext context) {
+    private boolean isMatch(Row left, Row right, Execution execution) {
         try {
             return !rightKeys.isError(right)
-                    && (residual == null || evaluateResidual(residual, left.concat(right), context));
+                    && (residual == null || evaluateResidual(residual, left.concat(right), execution));
         } catch (SqlException e) {
             e.throwIfAbort();
             return false;

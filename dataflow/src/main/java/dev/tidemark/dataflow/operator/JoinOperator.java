@@ -11,7 +11,6 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -200,7 +199,7 @@ final class JoinOperator implements Operator {
             Bytes key = matcher.getRightKeys().encodeKey(match.row());
             for (Update change : Objects.requireNonNull(changesByKey.get(key))) {
                 leftFanOut.countMatches(key, change.diff() < 0 ? 1 : 0);
-                matcher.joinPair(change, match, execution.getContext(), output);
+                matcher.joinPair(change, match, execution, output);
             }
         });
     }
@@ -291,7 +290,6 @@ final class JoinOperator implements Operator {
                 return Cursors.EMPTY;
             }
             Iterator<@Nullable Bytes> keys = probe.keys().iterator();
-            StatementContext context = execution.getContext();
             UpdateCursor output = matcher.needsStreaming(matches)
                     ? Cursors.fromIterator(Iterators.concat(Iterators.transform(
                             probe.updates().iterator(),
@@ -299,7 +297,7 @@ final class JoinOperator implements Operator {
                     : execution.mapUpdates(
                             UpdateCursor.of(probe.updates()),
                             (update, rows) -> matcher.joinRow(
-                                    update, trackLeftRow(update, keys, matches), matches, context, rows));
+                                    update, trackLeftRow(update, keys, matches), matches, execution, rows));
             return Cursors.withCloseAction(output, () -> closeRequest(probe.request()));
         }
 
@@ -310,7 +308,7 @@ final class JoinOperator implements Operator {
                         leftFanOut.countMatches(key, update.diff() < 0 ? 1 : 0);
                         return candidate;
                     });
-            return matcher.iterateOutput(update, key, matches, candidates, execution.getContext());
+            return matcher.iterateOutput(update, key, matches, candidates, execution);
         }
 
         /** Keeps {@code update} under the next of {@code keys}, and returns that key. */
@@ -446,13 +444,12 @@ final class JoinOperator implements Operator {
                     .keySet()
                     .removeIf(
                             key -> !matcher.mayAffectOutput(key, slice.changes().getBucket(key), current));
-            StatementContext context = execution.getContext();
             return execution.mapUpdates(
                     hasUnknownKey ? openAllLeftRows() : openAffectedLeftRows(slice), (update, rows) -> {
                         if (countLeftRow(update) instanceof Bytes key) {
-                            long matchChange = matcher.joinPairs(update, key, slice.changes(), context, rows);
+                            long matchChange = matcher.joinPairs(update, key, slice.changes(), execution, rows);
                             matcher.addExistenceChange(
-                                    update, key, matchChange, current, spilledMatches, context, rows);
+                                    update, key, matchChange, current, spilledMatches, execution, rows);
                         }
                     });
         }
@@ -461,7 +458,6 @@ final class JoinOperator implements Operator {
         private UpdateCursor joinSpilledSlice(Slice slice, RowIndex current, boolean hasUnknownKey) {
             UpdateCursor oldLeftRows = hasUnknownKey ? openAllLeftRows() : openLeftRows(slice.samples());
             SpilledMatches spilledChanges = new SpilledMatches(matcher, execution);
-            StatementContext context = execution.getContext();
             Iterator<Update> output =
                     Iterators.concat(Iterators.transform(Cursors.iterateUpdates(oldLeftRows), update -> {
                         execution.getEnvironment().getCancellation().throwIfCancelled();
@@ -472,9 +468,9 @@ final class JoinOperator implements Operator {
                                 update,
                                 slice.changes(),
                                 spilledChanges.iterateCandidates(update.row(), key, slice.changes()),
-                                context,
+                                execution,
                                 (rows, matchChange) -> matcher.addExistenceChange(
-                                        update, key, matchChange, current, spilledMatches, context, rows));
+                                        update, key, matchChange, current, spilledMatches, execution, rows));
                     }));
             return Cursors.withCloseAction(Cursors.fromIterator(output), () -> {
                 oldLeftRows.close();

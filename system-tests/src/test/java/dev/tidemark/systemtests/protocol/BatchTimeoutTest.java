@@ -1,0 +1,25 @@
+package dev.tidemark.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The statements before the one that times out are evaluated again, and must not see its cancellation. */
+class BatchTimeoutTest extends ProtocolFixture {
+    /** That evaluation has 500 ms, which a busy machine may miss, so the batch is repeated. */
+    @Test
+    void timeoutDoesNotFailAnEarlierJoin() {
+        String firstStatement = "UPDATE t SET v = other.v + 1 FROM t other WHERE t.id = other.id AND t.v <= other.v";
+        client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 1000");
+        String slowStatement =
+                "UPDATE t SET v = v + (SELECT count(*) FROM generate_series(1, 2000000000) n WHERE n % 7 = 9)";
+
+        await().atMost(Duration.ofSeconds(30))
+                .pollInSameThread()
+                .untilAsserted(() -> assertThat(client.runPipeline(firstStatement, slowStatement))
+                        .endsWith("C(UPDATE 1) E(57014) Z(I)"));
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+}
