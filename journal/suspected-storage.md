@@ -40,3 +40,12 @@ pattern, nest JSON too deeply, divide by zero or exceed the size of a value. No 
 | K262 with a worker whose checkpoint is older than the corrupt entry | No wrong answer in one run. The worker does not serve while its peer is down, and has every row once the peer has returned |
 | JRaft's `NullPointerException` on a repeated snapshot | Seen once, after a follower was paused for 100 s. It fails only the repeated call: the follower caught up and then formed a majority. Since [K65](bug-k65-workers-ahead-of-log.md), a paused follower is sent no snapshot, and the same run had no exception. JRaft still has the fault if a load outlasts the call's timeout of 10 s |
 | A failed `fsync` at the start, decoy salts, compression before encryption, and the failure of `RejoinGateTest` | Fixed earlier, as K98, K100, K103 and K168 |
+
+## Leads of the tester of operations, a model
+
+| Suspicion | Result |
+|---|---|
+| After an upgrade from 0.1.0 that was killed under load, `cluster start` succeeded and one node refused connections | Seen once, and its logs were deleted. Not reproduced in three runs, one of them with a lagging node. The cause is unknown |
+| A log replica that an override gave up returns with its disk, and stops | Reproduced in one of three runs. JRaft refuses to truncate the lost entries below the replica's snapshot, and the node stops. After one restart it served and later led the log. In all runs the rows were exactly the acknowledged ones that the override had kept |
+
+We did not fix the second, because an override declares that replica lost for good. The manual now says to delete its data.
