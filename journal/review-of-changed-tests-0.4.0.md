@@ -130,3 +130,23 @@ Nobody else has reviewed the two repaired tests.
 | `RandomStatementTest`, seeds from 700,000 | 150 | 3, each with the same error on 0.3.0 |
 
 Seeds 700067 and 700135 exceed the limit of 10,000 operators (54001). Seed 700023 gets 21000 under `LIMIT 0`, as PostgreSQL does without that clause.
+
+## Sixth review
+
+By another reviewer of changed tests, a model that wrote none of these changes. It covers eb34ab80 to 4ba2547d.
+
+| Check | Verdict |
+|---|---|
+| `MemoryBoundsTest` | **Was weaker**: the replacement of `textsOfValidatedQueriesCountUntilTheirTransactionEnds` has more and longer texts, but no longer checked that they count. Repaired with the old bound. |
+| `DroppedIndexTest`, `FramesTest` | The fifth reviewer's repairs are accepted: both are stricter. |
+| `BoundPortalTest` | Stricter: the expected failure of K302 must now pass, with an exact response. |
+| `CatalogChangeTest` | Stricter: the expected failure of K255 is now an ordinary case, with the same query and DDL. |
+| `KnownViewIssuesTest` | The expected failure of K154 has 24,901 more rows, because its old case is fixed. `ViewStorageTest` bounds the reads of a similar small view. It gains the expected failure of K380. |
+| `definitions-0.2.0.backup`, `definitions.sql`, `UpgradedDefinitionsTest` | As strict: the script only gains statements, the backup has all earlier view texts, and the old assertions are unchanged. They gain the expected failure of K420. |
+| `ReleaseCompatibilityTest` | Stricter: it also checks the outcomes in the backup of 0.3.0. |
+| `CheckpointRollbackTest`, `ClusterControllerTest`, `CostlyExpressionTest`, `EarlierBackupTest`, `ForceRejoinTest`, `LargeQueryTest`, `LiveTransactionPropertyTest`, `ResubmissionTest`, `SkippedConflictsTest`, `ViewStorageTest`, `ViewUpgradeTest`, `WritesBeforeDdlTest` | They gain tests. The existing ones keep their assertions, seeds and workloads. |
+| `FakeCoordinator`, `SimulatedController`, `TestCluster` | As strict: a new signature, a limit that is off by default, and a shared method. |
+| `stale-view.patch` | It plants the same bug in a changed line, and `ViewPropertyTest` detects it. All other patches apply, and were not run. |
+
+Each known issue of the README has a journal file and an expected failure. Those of K154, K355, K380 and K423 depend on timing, and may pass.
+Nobody else has reviewed the repaired test.

@@ -133,7 +133,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
         }
     }
 
-    /** The texts together exceed the limit of a session. */
+    /** The texts together exceed the limit of a session. The retained ones count until the transaction ends. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -148,6 +148,7 @@ class MemoryBoundsTest extends SingleNodeFixture {
                     .containsAnyOf(SUCCESS, "42703");
             executeAll(connection, "ROLLBACK TO attempt");
         }
+        assertThat(readUsedMemoryBytes()).isGreaterThan(18_000_000);
         executeAll(connection, "INSERT INTO sizes VALUES (1)", "COMMIT");
         await().atMost(Duration.ofSeconds(30)).until(() -> readUsedMemoryBytes() < 5_000_000);
     }
