@@ -35,7 +35,7 @@ final class ColumnUses {
     /** The position that stands for the rows of a scan, which an aggregate or a join reads without a column. */
     private static final int ROWS = -1;
 
-    /** The scan index that stands for all scans together. The indexes decide whether an OR is one scan or a union of several. */
+    /** The scan index that stands for all scans together. A fix may have changed the number of scans. */
     private static final int ALL_SCANS = -1;
 
     private final List<Integer> tableIdsByScan = new ArrayList<>();
@@ -110,6 +110,13 @@ final class ColumnUses {
                     .collect(Collectors.toSet());
         }
 
+        /** Returns whether a condition differs, or a use has moved to another scan. */
+        boolean affectsJoins() {
+            return uses.stream()
+                    .anyMatch(missing -> missing.use().destination().equals(CONDITION)
+                            || !uses.contains(new ScanUse(ALL_SCANS, missing.use())));
+        }
+
         boolean isSubsetOf(MissingUses other) {
             return other.uses.containsAll(uses);
         }
@@ -120,6 +127,11 @@ final class ColumnUses {
         for (int index = 0; index < outputs.size(); index++) {
             addUses(OUTPUT + index, outputs.get(index).operands());
         }
+    }
+
+    /** Returns whether a condition of the plan reads {@code column}. */
+    boolean isInCondition(StoredColumn column) {
+        return allUses.contains(new Use(CONDITION, column, Kind.VALUE, ""));
     }
 
     /** Compares each scan of {@code stored} with the most similar scan of this plan. */
@@ -153,6 +165,9 @@ final class ColumnUses {
 
     /** Returns the source of each output column. */
     private List<Source> addPlan(Plan plan) {
+        if (plan instanceof Plan.Union union && SplitScans.mergeScans(union) instanceof Plan.Scan scan) {
+            return addPlan(scan);
+        }
         int firstScanIndex = usesByScan.size();
         int lastInputScanIndex = firstScanIndex;
         List<List<Source>> inputs = new ArrayList<>();

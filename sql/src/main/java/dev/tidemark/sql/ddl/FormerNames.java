@@ -3,6 +3,7 @@ package dev.tidemark.sql.ddl;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -41,6 +42,7 @@ final class FormerNames {
     private static final int TABLE = -1;
 
     private static final int MAX_DROPPED_COLUMN_COUNT = 8;
+    private static final int MAX_JOINT_TABLE_COUNT = 3;
 
     private final Catalog catalog;
     private final Set<String> textNames;
@@ -142,11 +144,7 @@ final class FormerNames {
             StoredColumn second = used.get(index);
             for (StoredColumn first : used.subList(0, index)) {
                 if (isInText(second) && shareNamespace(first, second)) {
-                    proposals.add(Map.of(
-                            first,
-                            proposal.getOrDefault(second, getName(second)),
-                            second,
-                            proposal.getOrDefault(first, getName(first))));
+                    proposals.add(createExchange(proposal, first, second));
                 }
             }
         }
@@ -176,6 +174,44 @@ final class FormerNames {
                                 .put(second.getKey(), first.getValue())
                                 .buildKeepingLast()))
                 .distinct();
+    }
+
+    /** Returns the variants of {@code proposal} in which each of several tables has exchanged the names of two columns that satisfy {@code isSuspect}. */
+    Stream<Map<StoredColumn, String>> streamJointExchanges(
+            Map<StoredColumn, String> proposal, Predicate<StoredColumn> isSuspect) {
+        Map<Integer, List<Map<StoredColumn, String>>> exchangesByTable = new TreeMap<>();
+        List<StoredColumn> columns = objects.stream().filter(isSuspect).toList();
+        for (int index = 0; index < columns.size(); index++) {
+            for (StoredColumn first : columns.subList(0, index)) {
+                if (shareNamespace(first, columns.get(index))) {
+                    exchangesByTable
+                            .computeIfAbsent(first.tableId(), _ -> new ArrayList<>())
+                            .add(createExchange(proposal, first, columns.get(index)));
+                }
+            }
+        }
+        // Fewer tables come first, in case the caller cannot try all.
+        return IntStream.rangeClosed(2, Math.min(exchangesByTable.size(), MAX_JOINT_TABLE_COUNT))
+                .boxed()
+                .flatMap(count -> Sets.combinations(exchangesByTable.keySet(), count).stream())
+                .flatMap(tableIds ->
+                        Lists.cartesianProduct(
+                                tableIds.stream().map(exchangesByTable::get).toList())
+                                .stream())
+                .map(exchanges -> {
+                    Map<StoredColumn, String> variant = new HashMap<>(proposal);
+                    exchanges.forEach(variant::putAll);
+                    return variant;
+                });
+    }
+
+    private Map<StoredColumn, String> createExchange(
+            Map<StoredColumn, String> proposal, StoredColumn first, StoredColumn second) {
+        return Map.of(
+                first,
+                proposal.getOrDefault(second, getName(second)),
+                second,
+                proposal.getOrDefault(first, getName(first)));
     }
 
     /** Returns the extensions of {@code proposal} that define the name which {@code error}, the result of binding under it, misses. */

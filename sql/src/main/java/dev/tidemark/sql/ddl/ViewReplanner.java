@@ -30,8 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +174,9 @@ final class ViewReplanner {
             } catch (SqlException e) {
                 e.throwIfAbort();
                 firstError = proposal.isEmpty() ? e : firstError;
-                addCorrections(proposals, names.listCorrections(proposal, e), names);
+                if (!currentNamesReadStoredColumns()) {
+                    addCorrections(proposals, names.listCorrections(proposal, e), names);
+                }
             }
         }
         refineClosestBinding(names);
@@ -195,16 +200,29 @@ final class ViewReplanner {
         return new UnorderedPlan(view.plan()).refinesOrderOf(storedRows);
     }
 
+    /** A search below a proposal that does not bind is then needless, and it takes long for wide tables. */
+    private boolean currentNamesReadStoredColumns() {
+        return candidates.stream()
+                .takeWhile(Candidate::hasCurrentNames)
+                .anyMatch(candidate -> candidate.missingUses().hasOnlyOperations());
+    }
+
     /** The search is depth first among equally likely proposals. Otherwise the columns below one wrong name of a table could exhaust it. */
     private static void addCorrections(
             List<Map<StoredColumn, String>> proposals, List<Map<StoredColumn, String>> corrections, FormerNames names) {
-        for (Map<StoredColumn, String> correction : corrections.reversed()) {
-            int rank = names.getSearchRank(correction);
-            long earlierCount = proposals.stream()
-                    .takeWhile(other -> names.getSearchRank(other) < rank)
-                    .count();
-            proposals.add((int) earlierCount, correction);
-        }
+        corrections.stream()
+                .collect(Collectors.groupingBy(names::getSearchRank, TreeMap::new, Collectors.toList()))
+                .descendingMap()
+                .forEach((rank, group) -> {
+                    long earlierCount = proposals.stream()
+                            .takeWhile(other -> names.getSearchRank(other) < rank)
+                            .count();
+                    proposals.addAll((int) earlierCount, group);
+                });
+        // The search reaches its limit before these.
+        proposals
+                .subList(Math.min(proposals.size(), 2 * MAX_PROPOSAL_COUNT), proposals.size())
+                .clear();
     }
 
     /** Searches breadth first, because a name that has passed to a column of another type yields no binding to refine. */
@@ -311,17 +329,28 @@ final class ViewReplanner {
                 && !(best.proposal().isEmpty() && best.missingUses().isEmpty())
                 && allCandidates.stream().noneMatch(Candidate::isExact)) {
             expanded = best;
-            if (!tryAlternatives(names, best.proposal())) {
-                names.streamAlternatives(best.proposal(), best.missingUses().listColumns()::contains)
-                        .limit(MAX_PROPOSAL_COUNT)
-                        .forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
+            Stream<Map<StoredColumn, String>> moves =
+                    names.streamAlternatives(best.proposal(), best.missingUses().listColumns()::contains);
+            if (best.proposal().isEmpty() && best.missingUses().hasOnlyOperations()) {
+                // The text reads the stored columns, so moving a name to an unread column can only lose uses.
+                tryProposals(names, moves.filter(Predicate.not(names::renamesUnreadColumn)));
+            } else if (!tryAlternatives(names, best.proposal())) {
+                tryProposals(names, moves);
+            }
+            if (best == bindingWithMostUses && best.missingUses().affectsJoins()) {
+                // If both sides of a join have exchanged names, reverting one side alone loses uses.
+                tryProposals(names, names.streamJointExchanges(best.proposal(), storedUses::isInCondition));
             }
         }
     }
 
+    private void tryProposals(FormerNames names, Stream<Map<StoredColumn, String>> proposals) {
+        proposals.limit(MAX_PROPOSAL_COUNT).forEach(proposal -> tryAddCandidates(names, proposal, closestBinding));
+    }
+
     /** Returns whether {@code best} has every column where the stored plan has it, and no other reading has a stored use that it lacks. */
     private boolean isConfirmed(Candidate best) {
-        return expandedProposals.contains(best.proposal())
+        return (best.hasCurrentNames() || expandedProposals.contains(best.proposal()))
                 && !best.hasDoubtfulContext()
                 && best.missingUses().hasOnlyOperations()
                 && allCandidates.stream().allMatch(other -> best.missingUses().isSubsetOf(other.missingUses()));

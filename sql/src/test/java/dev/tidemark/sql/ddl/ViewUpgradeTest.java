@@ -199,6 +199,36 @@ class ViewUpgradeTest {
         }
     }
 
+    /** The changed constant keeps any reading from yielding the stored plan. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT %s, EXISTS (SELECT FROM u WHERE u.a = t.a) AS p, EXISTS (SELECT FROM u WHERE u.b = t.b) AS q FROM t",
+                "SELECT %s FROM t WHERE EXISTS (SELECT FROM u WHERE u.a = t.b) AND NOT EXISTS (SELECT FROM u WHERE u.b = t.a)",
+                "SELECT %s, u.id FROM t LEFT JOIN u ON u.a = t.a AND u.b < t.b",
+                "SELECT %s FROM t WHERE (a = 3 AND b > 4) OR (b = 3 AND c > 4)"
+            })
+    void keepsConditionsAfterExchangesInTwoTablesAndAReplacedIndex(String definition) {
+        String tables =
+                "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int); CREATE TABLE u (id int PRIMARY KEY, a int, b int);";
+        String exchange =
+                "ALTER TABLE %1$s RENAME a TO x; ALTER TABLE %1$s RENAME b TO a; ALTER TABLE %1$s RENAME x TO b;";
+        for (String renames : List.of("", exchange.formatted("t") + exchange.formatted("u"))) {
+            String view = "CREATE VIEW plain AS " + definition + ";";
+            PlannerFixture fixture = new PlannerFixture()
+                    .applyDdl(tables + "CREATE INDEX first_index ON t (a);" + view.formatted("'true'::text AS flag")
+                            + "DROP INDEX first_index; CREATE INDEX ON t (b);" + renames);
+            PlannerFixture expected = new PlannerFixture()
+                    .applyDdl(tables + "CREATE INDEX ON t (b);" + view.formatted("'t'::text AS flag") + renames);
+
+            upgrade(fixture, text -> text.replace("'true'", "true::name"));
+
+            assertThat(fixture.explainStatement("TABLE plain"))
+                    .as(renames)
+                    .isEqualTo(expected.explainStatement("TABLE plain"));
+        }
+    }
+
     /** The text names no key, and the changed constant keeps any reading from yielding the stored plan. */
     @ParameterizedTest
     @ValueSource(strings = {"price TO x, cost TO price, x TO cost", "cost TO expense"})

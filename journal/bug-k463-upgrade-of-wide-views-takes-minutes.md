@@ -1,0 +1,12 @@
+# K463: the upgrade of wide views kept logins out for minutes
+
+**Found by** the independent tester of the fix of [K460](bug-k460-upgrade-exchanges-columns-below-a-fix.md), a model. No release had this: it came with the fix of K55.
+
+**Symptom.** Twenty views of 0.2.0 over four tables of 40 columns, without any rename, were still being planned after 300 seconds of CPU time.
+
+**Cause.** No reading was exact, so the search tried to exchange the names of the tables, and then up to 2,000 renames of their columns. Each new proposal also scanned the list of all earlier ones.
+
+**Fix.** If the current names put every stored column where the stored plan has it, proposals that do not bind are not extended, and no name moves to an unread column. Proposals are inserted
+by rank, and the list is bounded.
+
+**Test.** None is timed. The tester's script shows it; one thread now plans its 20 views in 8 seconds of CPU time.
