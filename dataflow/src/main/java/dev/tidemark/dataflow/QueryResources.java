@@ -31,9 +31,14 @@ public record QueryResources(MemoryPool memory, long cacheBytes, QueryExecutors 
         MemoryContext current = MemoryContext.getCurrent();
         return DataflowLimits.create(
                 current.equals(MemoryContext.UNTRACKED)
-                        ? memory.openContext(cancellation, MAX_MEMORY_WAIT_MILLIS)
+                        ? openSeparateContext(cancellation)
                         : current.createNestedRoot(),
                 executors,
                 memory.getCapacityBytes());
+    }
+
+    /** Returns a context that shares no cancellation with the current one. The caller closes it. */
+    public MemoryContext openSeparateContext(Supplier<Cancellation> cancellation) {
+        return memory.openContext(cancellation, MAX_MEMORY_WAIT_MILLIS);
     }
 }

@@ -10,6 +10,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,8 +199,12 @@ final class CommitSequence {
                 || error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
             return createFailedResult(error, constantResults);
         }
-        RoundResult repeated = tryRepeatBefore(failedIndex, error);
-        return repeated == null ? createFailedResult(error, constantResults) : repeated;
+        // Costly calls poll the current memory context, and the session's stays cancelled.
+        try (MemoryContext memory = services.resources().openSeparateContext(state::getCancellation)) {
+            RoundResult repeated =
+                    memory.<@Nullable RoundResult, RuntimeException>call(() -> tryRepeatBefore(failedIndex, error));
+            return repeated == null ? createFailedResult(error, constantResults) : repeated;
+        }
     }
 
     private @Nullable RoundResult tryRepeatBefore(int failedIndex, SqlError error) {

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements before the one that times out are evaluated again, and must not see its cancellation. */
 class BatchTimeoutTest extends ProtocolFixture {
     /** That evaluation has 500 ms, which a busy machine may miss, so the batch is repeated. */
-    @Test
-    void timeoutDoesNotFailAnEarlierJoin() {
-        String firstStatement = "UPDATE t SET v = other.v + 1 FROM t other WHERE t.id = other.id AND t.v <= other.v";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET v = other.v + 1 FROM t other WHERE t.id = other.id AND t.v <= other.v",
+                "UPDATE t SET v = 1 WHERE id = 0 AND NOT string_to_array(repeat(v || ',', 5000), ',') && ARRAY['x']"
+            })
+    void timeoutFailsOnlyTheLastStatement(String firstStatement) {
         client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 1000");
         String slowStatement =
                 "UPDATE t SET v = v + (SELECT count(*) FROM generate_series(1, 2000000000) n WHERE n % 7 = 9)";
