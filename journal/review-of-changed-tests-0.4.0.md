@@ -133,7 +133,7 @@ Seeds 700067 and 700135 exceed the limit of 10,000 operators (54001). Seed 70002
 
 ## Sixth review
 
-By another reviewer of changed tests, a model that wrote none of these changes. It covers eb34ab80 to 4ba2547d.
+By another reviewer of changed tests, a model that wrote none of these changes. It covers eb34ab80 to 8f35d992.
 
 | Check | Verdict |
 |---|---|
@@ -145,8 +145,9 @@ By another reviewer of changed tests, a model that wrote none of these changes. 
 | `definitions-0.2.0.backup`, `definitions.sql`, `UpgradedDefinitionsTest` | As strict: the script only gains statements, the backup has all earlier view texts, and the old assertions are unchanged. They gain the expected failure of K420. |
 | `ReleaseCompatibilityTest` | Stricter: it also checks the outcomes in the backup of 0.3.0. |
 | `CheckpointRollbackTest`, `ClusterControllerTest`, `CostlyExpressionTest`, `EarlierBackupTest`, `ForceRejoinTest`, `LargeQueryTest`, `LiveTransactionPropertyTest`, `ResubmissionTest`, `SkippedConflictsTest`, `ViewStorageTest`, `ViewUpgradeTest`, `WritesBeforeDdlTest` | They gain tests. The existing ones keep their assertions, seeds and workloads. |
+| `BatchTimeoutTest` | New. The fix of K473 adds a case, and keeps the first. |
 | `FakeCoordinator`, `SimulatedController`, `TestCluster` | As strict: a new signature, a limit that is off by default, and a shared method. |
 | `stale-view.patch` | It plants the same bug in a changed line, and `ViewPropertyTest` detects it. All other patches apply, and were not run. |
 
-Each known issue of the README has a journal file and an expected failure. Those of K154, K355, K380 and K423 depend on timing, and may pass.
+Each known issue of the README has a journal file and an expected failure. Those of K154, K355, K380 and K423 depend on timing, and may pass; that of K154 did in one of two runs.
 Nobody else has reviewed the repaired test.
