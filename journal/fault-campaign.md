@@ -297,3 +297,18 @@ The independent tester of the record under faults, a model, wrote clients of the
 
 The checker detected 12 of 12 corrupted records, 396 violations of release 0.3.0, and disks that ignored `fsync` for 0.3 s before a power loss. It was relaxed three times, for documented behavior.
 It did not cover security, backups, upgrades, `force-rejoin`, clock jumps, most limits, or promises of time.
+
+### The campaign
+
+```sh
+bin/tidemark workload run history --data-dir "$(mktemp -d)" --nodes 5 --duration 900 --seed 1
+```
+
+The first run, on 1c995707, **failed**. Its nodes and the checker shared eight cores of a machine with a load average of about 120, and in its last minutes those cores also ran other tests.
+It checked 378,193 statements under 14 faults without a wrong answer, but reported `starvation` twice in those minutes. Both were this sweep, beside writes to the table below its `max()` view:
+
+```sql
+UPDATE history_bulk AS b SET age = (age + 1) % 100 WHERE NOT EXISTS (SELECT 1 FROM history_peaks p WHERE p.account_id = b.id AND p.weight > 4)
+```
+
+It reached the client's socket timeout of 10 s in three and four attempts. We did not trace it, and changed neither the system nor the check. The README lists it with K58.
