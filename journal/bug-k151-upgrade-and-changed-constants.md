@@ -1,6 +1,6 @@
 # K151: the upgrade missed the constants that K140 and K142 changed
 
-**Found by** the lead, and reproduced on data of 0.3.0 by the fixer of regular expressions, both models.
+**Found by** a developer, and reproduced on data of 0.3.0 by the fixer of regular expressions, both models.
 
 **Symptom.** A view with `regexp_replace('abcd', 'a.*?(bcd|b)', 'X')` or `true::name::text` kept the answer of 0.3.0, unlike its definition.
 The definition `id * -(2147483648)` failed with 22003, and so did its view if that was planned again.

@@ -31,3 +31,6 @@ then updates it. `StandbyWarmUp` folds a copy of the request, which repeats its 
 
 Three assertions on costs hold only for their own seeds, which choose page sizes and delays: `overlappingLargeUpdatesStageTheirRowsOnce`,
 `fastWritesThatReadTheNewestRowAreExpectedToExceedTheLimit` and `frequentlyProbedKeyIsCachedIfTheStatementHasRoom`.
+
+`ReleaseCompatibilityTest.repairsWhatInvalidStagesHaveDamaged` once got "Connection refused" 2 s after its start. The probable cause is another checkout on the same machine: the archives fix the
+node's port at 9871, so the test can read the status of that checkout's node. Only this class uses the port. We did not confirm it.
