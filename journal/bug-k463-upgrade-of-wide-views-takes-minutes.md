@@ -10,3 +10,7 @@
 by rank, and the list is bounded.
 
 **Test.** None is timed. The tester's script shows it; one thread now plans its 20 views in 8 seconds of CPU time.
+
+**Open.** The independent tester of this fix, a model, measured 4 to 5 s of CPU time for each such view after one plain rename, or with 15 comparisons and a changed function in its condition.
+Ten views delayed the first login by 59 and 83 s on busy cores, and their rows were right. By the code, the shortcut in `ViewReplanner.maximizeUses` applies only to the current names.
+`cluster start` returns after 45 s even if the upgrade still runs. This remainder has no test.

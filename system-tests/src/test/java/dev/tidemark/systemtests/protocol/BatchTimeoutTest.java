@@ -1,14 +1,19 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements before the one that times out are evaluated again, and must not see its cancellation. */
 class BatchTimeoutTest extends ProtocolFixture {
+    private static final String SLOW_STATEMENT =
+            "UPDATE t SET v = v + (SELECT count(*) FROM generate_series(1, 2000000000) n WHERE n % 7 = 9)";
+
     /** That evaluation has 500 ms, which a busy machine may miss, so the batch is repeated. */
     @ParameterizedTest
     @ValueSource(
@@ -18,13 +23,26 @@ class BatchTimeoutTest extends ProtocolFixture {
             })
     void timeoutFailsOnlyTheLastStatement(String firstStatement) {
         client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 1000");
-        String slowStatement =
-                "UPDATE t SET v = v + (SELECT count(*) FROM generate_series(1, 2000000000) n WHERE n % 7 = 9)";
 
         await().atMost(Duration.ofSeconds(30))
                 .pollInSameThread()
-                .untilAsserted(() -> assertThat(client.runPipeline(firstStatement, slowStatement))
+                .untilAsserted(() -> assertThat(client.runPipeline(firstStatement, SLOW_STATEMENT))
                         .endsWith("C(UPDATE 1) E(57014) Z(I)"));
         assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    @Test
+    void timeoutDoesNotCutAnEarlierLargeResult() throws Exception {
+        assertThat(client.runQuery("INSERT INTO t SELECT n, n FROM generate_series(1, 19999) n"))
+                .doesNotContain("E(");
+        client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 1000");
+
+        String transcript = client.runPipeline("SELECT id, v FROM t ORDER BY v DESC", SLOW_STATEMENT);
+
+        assertThat(transcript).endsWith("E(57014) Z(I)");
+        allowFailure(
+                "K474",
+                () -> assertThat(transcript.substring(Math.max(0, transcript.length() - 80)))
+                        .contains("C(SELECT 20000)"));
     }
 }

@@ -1,0 +1,10 @@
+# K474: a timeout cuts the large result of an earlier query in its batch
+
+Open. **Found by** the independent tester of the fix of [K473](bug-k473-timeout-reported-for-an-earlier-statement.md), a model.
+
+**Symptom.** An atomic batch has a query with 20,000 rows, and then a write that times out or is cancelled. The client gets 8,192 rows and then 57014, as if the query had failed. Nothing is written.
+Release 0.3.0 answered `SELECT 0` instead.
+
+**Cause.** Not traced. The rows are probably sent under the session's cancellation, which is still set. No fix was attempted.
+
+**Test.** `BatchTimeoutTest.timeoutDoesNotCutAnEarlierLargeResult` is expected to fail.
