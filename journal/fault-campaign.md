@@ -312,3 +312,10 @@ UPDATE history_bulk AS b SET age = (age + 1) % 100 WHERE NOT EXISTS (SELECT 1 FR
 ```
 
 It reached the client's socket timeout of 10 s in three and four attempts. We did not trace it, and changed neither the system nor the check. The README lists it with K58.
+
+The second run had the same seed, on 2454ea34, and could use all 32 cores beside the test suite. It verified 1,057,400 statements under 22 faults of 21 kinds.
+No commit between the two changes how sweeps commit, so it shows only that the starvation depends on the load. A fault of the leader stalled writes for at most 1.1 s.
+
+### The testers' scripts
+
+Of the 209 scripts that showed the bugs of releases 0.2.0 and 0.3.0, 207 passed on e5cac776. The two others are K32 and K55.
