@@ -192,7 +192,7 @@ public final class ClusterController {
             advanceTopology(state.topology(), health);
         }
         if (replicaChange.isDone()) {
-            advanceLogReplicas(logReplicas, MembershipPolicy.computeLogReplicas(state.topology(), health, logReplicas));
+            advanceLogReplicas(logReplicas, LogMembership.computeNext(state.topology(), health, logReplicas));
         }
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {

@@ -5,10 +5,6 @@ import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.transport.NodeAddress;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +12,6 @@ import java.util.TreeMap;
 
 /** The rules by which nodes join the cluster and give up roles. */
 final class MembershipPolicy {
-    private static final int MIN_LOG_REPLICA_COUNT = 3;
-
     private MembershipPolicy() {}
 
     /** Refuses a node whose configuration contradicts what the topology records for its id or address. */
@@ -54,7 +48,9 @@ final class MembershipPolicy {
             int requiredCount = switch (role) {
                 case GATEWAY -> 1;
                 case LOG ->
-                    Math.min(MIN_LOG_REPLICA_COUNT, topology.listNodes(role).size());
+                    Math.min(
+                            LogMembership.MIN_REPLICA_COUNT,
+                            topology.listNodes(role).size());
                 case WORKER -> replicationFactor;
             };
             if (!roles.contains(role) && otherLiveCount < requiredCount) {
@@ -66,29 +62,6 @@ final class MembershipPolicy {
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
         nodes.put(nodeId, new Node(nodeId, node.address(), roles));
         return nodes;
-    }
-
-    /**
-     * Returns the next Raft membership. Live nodes with the log role are added before drained ones are removed, a
-     * drained one stays while too few others are members, and so does a founding replica that has never sent a heartbeat.
-     */
-    static List<NodeAddress> computeLogReplicas(Topology topology, NodeHealth health, List<NodeAddress> current) {
-        List<Node> logNodes = topology.listNodes(Role.LOG);
-        List<NodeAddress> next = new ArrayList<>(current);
-        logNodes.stream()
-                .filter(node -> health.isLive(node.id()) && !current.contains(node.address()))
-                .forEach(node -> next.add(node.address()));
-        if (next.size() == current.size()) {
-            current.stream()
-                    .filter(address -> hasAddress(topology.nodes().values(), address) && !hasAddress(logNodes, address))
-                    .limit(Math.max(0, current.size() - MIN_LOG_REPLICA_COUNT))
-                    .forEach(next::remove);
-        }
-        return next;
-    }
-
-    private static boolean hasAddress(Collection<Node> nodes, NodeAddress address) {
-        return nodes.stream().anyMatch(node -> node.address().equals(address));
     }
 
     private static SqlException createRefusal(String format, Object... arguments) {
