@@ -60,7 +60,7 @@ final class MembershipPolicy {
             }
         }
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
-        nodes.put(nodeId, new Node(nodeId, node.address(), roles));
+        nodes.put(nodeId, node.withRoles(roles));
         return nodes;
     }
 

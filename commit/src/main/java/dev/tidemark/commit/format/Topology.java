@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of the cluster and the placement of partitions.
@@ -17,8 +18,29 @@ import java.util.stream.IntStream;
 public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer>> replicas) {
     public static final Topology UNINITIALIZED = new Topology(0, Map.of(), List.of());
 
-    /** One process. */
-    public record Node(int id, NodeAddress address, Set<Role> roles) {}
+    /**
+     * One process.
+     *
+     * @param configuredZone null if the node has no {@code zone} setting
+     */
+    public record Node(
+            int id,
+            NodeAddress address,
+            Set<Role> roles,
+            @Nullable String configuredZone) {
+        public Node(int id, NodeAddress address, Set<Role> roles) {
+            this(id, address, roles, null);
+        }
+
+        /** Returns the failure domain of this node: all nodes of one zone may fail together. */
+        public String getZone() {
+            return configuredZone == null ? address.host() : configuredZone;
+        }
+
+        public Node withRoles(Set<Role> newRoles) {
+            return new Node(id, address, newRoles, configuredZone);
+        }
+    }
 
     /** A job that a node can have. */
     public enum Role {

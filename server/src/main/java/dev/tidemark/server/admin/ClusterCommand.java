@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.log.raft.RaftLog;
+import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.transport.Empty;
@@ -85,11 +86,19 @@ public final class ClusterCommand {
                             paramLabel = "ROLE",
                             defaultValue = "gateway,worker",
                             description = "Of gateway, log and worker (default: ${DEFAULT-VALUE}).")
-                    Set<Role> roles)
+                    Set<Role> roles,
+            @Option(
+                            names = "--zone",
+                            paramLabel = "NAME",
+                            description = "Its zone (default: the one that has the fewest nodes with these roles).")
+                    @Nullable
+                    String zone)
             throws IOException {
         try (LocalSupervisor supervisor = new LocalSupervisor(target.getCluster())) {
             MembershipChange change = new MembershipChange(supervisor.getClient());
-            LocalNode node = change.startNewNode(target.getCluster(), roles);
+            LocalNode node = zone == null
+                    ? change.startNewNode(target.getCluster(), roles)
+                    : change.startNewNode(target.getCluster(), roles, zone);
             change.waitUntilJoined(node.id());
             supervisor.waitUntilServing(List.of(node), RESTART_TIMEOUT);
             System.out.printf("added node %d%n", node.id());
@@ -121,13 +130,14 @@ public final class ClusterCommand {
 
     @Command(
             name = "replace",
-            description = "Replace a node of a cluster on this machine with a new one that has the same roles.")
+            description =
+                    "Replace a node of a cluster on this machine with a new one that has the same roles and zone.")
     void replaceNode(@Mixin LocalTarget target, @Parameters(paramLabel = "ID") int nodeId) throws IOException {
         LocalCluster cluster = target.getCluster();
-        Set<Role> roles = cluster.getNode(nodeId).loadConfig().roles();
+        NodeConfig config = cluster.getNode(nodeId).loadConfig();
         try (LocalSupervisor supervisor = new LocalSupervisor(cluster)) {
             MembershipChange change = new MembershipChange(supervisor.getClient());
-            LocalNode replacement = change.startNewNode(cluster, roles);
+            LocalNode replacement = change.startNewNode(cluster, config.roles(), config.zone());
             change.drainNode(nodeId);
             supervisor.waitUntilServing(List.of(replacement), RESTART_TIMEOUT);
             System.out.printf("added node %d%n", replacement.id());

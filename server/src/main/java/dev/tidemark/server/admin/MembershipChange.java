@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the controller while it moves partitions and log replicas, and prints its progress. */
 public final class MembershipChange {
@@ -27,13 +28,18 @@ public final class MembershipChange {
         this.client = client;
     }
 
-    /** Defines and starts a node, and returns once the cluster has registered it. */
+    /** Starts a node in the zone that has the fewest nodes with its roles. */
     public LocalNode startNewNode(LocalCluster cluster, Set<Role> roles) throws IOException {
+        return startNewNode(cluster, roles, cluster.chooseZone(roles));
+    }
+
+    /** Defines and starts a node, and returns once the cluster has registered it. */
+    public LocalNode startNewNode(LocalCluster cluster, Set<Role> roles, @Nullable String zone) throws IOException {
         int id = 1
                 + Math.max(
                         Collections.max(client.getReport().topology().nodes().keySet()),
                         cluster.getNodes().getLast().id());
-        LocalNode node = cluster.addNode(id, roles);
+        LocalNode node = cluster.addNode(id, roles, zone);
         LocalNode.launchAll(List.of(node));
         followNode(id, report -> {
             if (node.findProcess().isEmpty()) {

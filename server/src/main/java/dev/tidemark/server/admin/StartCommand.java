@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +52,12 @@ final class StartCommand implements Callable<Integer> {
 
     @Option(names = "--gateways", paramLabel = "N", description = "Nodes with the gateway role.")
     private @Nullable Integer gatewayCount;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Deal the nodes to the zones zone-1 to zone-N in turn (default: one zone).")
+    private @Nullable Integer zoneCount;
 
     @Option(names = "--secure", description = "Create the cluster with TLS and a password.")
     private boolean secure;
@@ -105,21 +113,27 @@ final class StartCommand implements Callable<Integer> {
     }
 
     private void configureCluster(LocalCluster cluster) throws IOException, GeneralSecurityException {
-        List<SettingOverride> overrides =
-                overrideTexts.stream().map(SettingOverride::parse).toList();
         boolean isNew = cluster.listNodes().isEmpty();
         if (isNew) {
+            List<Set<Role>> layout = Layout.assignRoles(
+                    Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
+                    logReplicaCount,
+                    workerCount,
+                    gatewayCount);
             cluster.create(
-                    Layout.assignRoles(
-                            Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
-                            logReplicaCount,
-                            workerCount,
-                            gatewayCount),
+                    layout,
                     Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
                     secure,
-                    overrides);
+                    collectOverrides(
+                            IntStream.rangeClosed(1, layout.size()).boxed().toList()));
         } else {
-            checkOptionsMatch(cluster);
+            List<NodeConfig> configs =
+                    cluster.getNodes().stream().map(LocalNode::loadConfig).toList();
+            checkOptionsMatch(cluster, configs);
+            List<SettingOverride> overrides = collectOverrides(
+                    countZones(configs) == 0
+                            ? configs.stream().map(NodeConfig::id).toList()
+                            : List.of());
             if (!overrides.isEmpty()) {
                 cluster.applyOverrides(overrides);
             }
@@ -129,9 +143,20 @@ final class StartCommand implements Callable<Integer> {
         }
     }
 
-    private void checkOptionsMatch(LocalCluster cluster) {
-        List<NodeConfig> configs =
-                cluster.getNodes().stream().map(LocalNode::loadConfig).toList();
+    /** Returns the settings of {@code --zones} for {@code nodeIdsWithoutZone}, and then those of {@code --set}. */
+    private List<SettingOverride> collectOverrides(List<Integer> nodeIdsWithoutZone) {
+        List<SettingOverride> overrides = new ArrayList<>();
+        if (zoneCount != null && !nodeIdsWithoutZone.isEmpty()) {
+            overrides.addAll(Layout.assignZones(nodeIdsWithoutZone, zoneCount));
+        }
+        overrideTexts.forEach(text -> overrides.add(SettingOverride.parse(text)));
+        return overrides;
+    }
+
+    private void checkOptionsMatch(LocalCluster cluster, List<NodeConfig> configs) {
+        if (countZones(configs) > 0) {
+            checkOptionMatches("--zones", zoneCount, countZones(configs));
+        }
         checkOptionMatches("--nodes", nodeCount, configs.size());
         checkOptionMatches("--base-port", basePort, cluster.getBasePort());
         checkOptionMatches("--log-replicas", logReplicaCount, countNodes(configs, Role.LOG));
@@ -147,6 +172,14 @@ final class StartCommand implements Callable<Integer> {
                     "%s is %s, but the cluster in %s has %s; omit the option or choose another --data-dir",
                     option, requested, target.getCluster().getDirectory(), actual);
         }
+    }
+
+    private static int countZones(List<NodeConfig> configs) {
+        return (int) configs.stream()
+                .map(NodeConfig::zone)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
     }
 
     private static int countNodes(List<NodeConfig> configs, Role role) {

@@ -1,6 +1,7 @@
 package dev.tidemark.server.config;
 
 import dev.tidemark.commit.control.ControlOptions;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.server.support.OperatorException;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated settings of one node; {@link NodeSetting} describes each.
  *
+ * @param zone null if it is not set
  * @param security null only if the node listens on loopback
  */
 public record NodeConfig(
@@ -32,6 +35,7 @@ public record NodeConfig(
         Path dataDirectory,
         Set<Role> roles,
         NodeAddress address,
+        @Nullable String zone,
         String bindHost,
         int sqlPort,
         NodeAddress httpAddress,
@@ -44,6 +48,7 @@ public record NodeConfig(
         @Nullable Path pidFile) {
     private static final int MAX_PARTITION_COUNT = 1024;
     private static final int MAX_REPLICATION_FACTOR = 7;
+    private static final Pattern ZONE_SYNTAX = Pattern.compile("[\\w.:/-]{1,255}");
 
     public static NodeConfig parse(Settings settings) {
         String host = settings.getText(NodeSetting.HOST);
@@ -60,6 +65,7 @@ public record NodeConfig(
                 Objects.requireNonNull(settings.findPath(NodeSetting.DATA_DIR)),
                 Set.copyOf(settings.getList(NodeSetting.ROLES, text -> Role.valueOf(text.toUpperCase(Locale.ROOT)))),
                 new NodeAddress(host, settings.getPort(NodeSetting.RPC_PORT)),
+                parseZone(settings),
                 bindHost.isEmpty() ? host : bindHost,
                 settings.getPort(NodeSetting.SQL_PORT),
                 new NodeAddress(settings.getText(NodeSetting.HTTP_HOST), settings.getPort(NodeSetting.HTTP_PORT)),
@@ -80,6 +86,11 @@ public record NodeConfig(
                 .toList();
     }
 
+    /** Returns this node as it registers itself in the topology. */
+    public Topology.Node toTopologyNode() {
+        return new Topology.Node(id, address, roles, zone);
+    }
+
     public boolean hasRole(Role role) {
         return roles.contains(role);
     }
@@ -97,6 +108,14 @@ public record NodeConfig(
                 localAddress,
                 threadCount,
                 new PeerOptions(clusterName, security == null ? null : security.loadMutualTls(), peerRoutes));
+    }
+
+    private static @Nullable String parseZone(Settings settings) {
+        String zone = settings.getText(NodeSetting.ZONE);
+        if (!zone.isEmpty() && !ZONE_SYNTAX.matcher(zone).matches()) {
+            throw settings.createError(NodeSetting.ZONE, "is not 1 to 255 letters, digits and characters of '._:/-'");
+        }
+        return zone.isEmpty() ? null : zone;
     }
 
     private static ControlOptions parseControlOptions(Settings settings) {

@@ -13,6 +13,7 @@ public enum NodeSetting {
     DATA_DIR(null, "the directory for this node's data"),
     ROLES("gateway,log,worker", "a list of gateway, log and worker"),
     HOST("127.0.0.1", "the host name or address at which other nodes reach this one"),
+    ZONE("", "the name of the rack or availability zone whose nodes can fail together, if it is not the host"),
     BIND_HOST("", "the address to listen on, if it differs from host"),
     SQL_PORT("7432", "the port for PostgreSQL clients"),
     RPC_PORT("7433", "the port for other nodes"),

@@ -1,15 +1,19 @@
 package dev.tidemark.server.local;
 
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.support.OperatorException;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns roles to the nodes of a new local cluster. */
+/** Assigns roles and zones to the nodes of a local cluster. */
 public final class Layout {
     private static final int MAX_UNIFORM_NODE_COUNT = 5;
     private static final int MAX_NODE_COUNT = 200;
@@ -44,6 +48,31 @@ public final class Layout {
         layout.subList(workerStart, workerStart + workerCount).forEach(roles -> roles.add(Role.WORKER));
         layout.subList(nodeCount - logCount, nodeCount).forEach(roles -> roles.add(Role.LOG));
         return layout;
+    }
+
+    /** Deals {@code nodeIds} to {@code zoneCount} zones in turn. The nodes of each role are consecutive, so they are spread evenly. */
+    public static List<SettingOverride> assignZones(List<Integer> nodeIds, int zoneCount) {
+        checkCount("--zones", zoneCount, nodeIds.size());
+        return IntStream.range(0, nodeIds.size())
+                .mapToObj(index ->
+                        new SettingOverride(nodeIds.get(index), NodeSetting.ZONE, "zone-" + (index % zoneCount + 1)))
+                .toList();
+    }
+
+    /** Returns the zone among those of {@code nodes} that has the fewest nodes with {@code roles}, or null if none sets a zone. */
+    static @Nullable String chooseZone(List<Topology.Node> nodes, Set<Role> roles) {
+        Role role = Stream.of(Role.LOG, Role.WORKER)
+                .filter(roles::contains)
+                .findFirst()
+                .orElse(Role.GATEWAY);
+        return nodes.stream()
+                .map(Topology.Node::configuredZone)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingLong(zone -> nodes.stream()
+                        .filter(node ->
+                                node.getZone().equals(zone) && node.roles().contains(role))
+                        .count()))
+                .orElse(null);
     }
 
     private static int checkCount(String option, int count, int maximum) {

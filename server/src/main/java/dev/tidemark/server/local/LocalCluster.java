@@ -147,12 +147,27 @@ public final class LocalCluster {
         saveSettings(files, overrides);
     }
 
-    /** Defines node {@code id} with the settings and the size of the first node. */
+    /** Defines node {@code id} in the zone that has the fewest nodes with its roles. */
     public LocalNode addNode(int id, Set<Role> roles) throws IOException {
+        return addNode(id, roles, chooseZone(roles));
+    }
+
+    /** Returns the zone that has the fewest nodes with {@code roles}, or null if no node sets a zone. */
+    public @Nullable String chooseZone(Set<Role> roles) {
+        return Layout.chooseZone(
+                getNodes().stream()
+                        .map(node -> node.loadConfig().toTopologyNode())
+                        .toList(),
+                roles);
+    }
+
+    /** Defines node {@code id} with the settings and the size of the first node. */
+    public LocalNode addNode(int id, Set<Role> roles, @Nullable String zone) throws IOException {
         checkPortsUnused(getSqlPort(getBasePort(), id), 1);
         LocalNode template = getNodes().getFirst();
         LocalNode node = new LocalNode(directory, id);
         Settings settings = identifyNode(Settings.load(template.getConfigFile()), node, roles, getBasePort())
+                .set(NodeSetting.ZONE, Objects.requireNonNullElse(zone, ""))
                 .set(NodeSetting.PEER_ROUTES, "");
         saveSettings(Map.of(node, settings), List.of());
         Files.writeString(node.getJvmOptionsFile(), Files.readString(template.getJvmOptionsFile()));

@@ -110,7 +110,7 @@ final class ControllerLink {
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
             long logTimestamp) {
-        Topology.Node node = new Topology.Node(config.id(), config.address(), config.roles());
+        Topology.Node node = config.toTopologyNode();
         Heartbeat heartbeat =
                 new Heartbeat(node, topology.version(), workerTopologyVersion, partitions, gateway, logTimestamp);
         try {

@@ -30,6 +30,7 @@ class NodeConfigTest {
             peer-routes  | localhost:1         | setting 'peer-routes' = 'localhost:1' has the invalid element
             bind-host    | 0.0.0.0             | setting 'bind-host' = '0.0.0.0' is not a loopback address
             host         | ::                  | run 'tidemark security init' and set 'security-dir'
+            zone         | rack 1              | setting 'zone' = 'rack 1' is not 1 to 255 letters, digits
             sql_port     | 1                   | unknown setting 'sql_port'; use one of: id,
             """)
     void namesTheSettingAndTheFix(String key, String value, String expectedMessage) {

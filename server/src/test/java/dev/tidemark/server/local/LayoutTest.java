@@ -6,7 +6,9 @@ import static dev.tidemark.commit.format.Topology.Role.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.transport.NodeAddress;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,24 @@ class LayoutTest {
         assertThat(layout.getFirst()).containsOnly(GATEWAY);
         assertThat(layout.subList(1, 7)).containsOnly(Set.of(GATEWAY, WORKER));
         assertThat(layout.subList(7, 10)).containsOnly(Set.of(LOG));
+    }
+
+    @Test
+    void dealsNodesToZonesInTurn() {
+        assertThat(Layout.assignZones(List.of(1, 2, 4, 5), 3))
+                .extracting(override -> override.nodeId() + ":" + override.value())
+                .containsExactly("1:zone-1", "2:zone-2", "4:zone-3", "5:zone-1");
+        assertThatThrownBy(() -> Layout.assignZones(List.of(1, 2), 3)).hasMessageContaining("--zones is 3");
+    }
+
+    @Test
+    void choosesTheZoneWithTheFewestNodesOfTheRole() {
+        NodeAddress address = new NodeAddress("localhost", 1);
+        List<Node> nodes = List.of(new Node(1, address, Set.of(WORKER), "a"), new Node(2, address, Set.of(LOG), "b"));
+        assertThat(Layout.chooseZone(nodes, Set.of(GATEWAY, WORKER))).isEqualTo("b");
+        assertThat(Layout.chooseZone(nodes, Set.of(LOG))).isEqualTo("a");
+        assertThat(Layout.chooseZone(List.of(new Node(1, address, Set.of(LOG))), Set.of(LOG)))
+                .isNull();
     }
 
     @Test
