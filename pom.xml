@@ -22,6 +22,10 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test class of a module runs for every 10 cores. -->
+    <forkCount>0.1C</forkCount>
+    <skipUnitTests>false</skipUnitTests>
+    <skipTests>${skipUnitTests}</skipTests>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -291,6 +295,7 @@
           <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

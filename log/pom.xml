@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tidemark-log</artifactId>
   <description>The replicated log and its store.</description>
+  <properties>
+    <!-- junit-platform.properties already runs this module's classes concurrently. -->
+    <forkCount>1</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -9,8 +9,9 @@
   <artifactId>tidemark-system-tests</artifactId>
   <description>Cluster fixture, fault tests, simulation and driver tests.</description>
   <properties>
-    <!-- Test classes start their own clusters, so one runs for every 8 cores. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Test classes start their own clusters, so one runs for every 5 cores. -->
+    <forkCount>0.2C</forkCount>
+    <skipTests>false</skipTests>
   </properties>
   <dependencies>
     <dependency>

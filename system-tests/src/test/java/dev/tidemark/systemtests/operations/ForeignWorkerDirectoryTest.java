@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.operations;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -59,7 +60,9 @@ class ForeignWorkerDirectoryTest {
             cluster.waitUntilLogSnapshotContains(1, "parcels");
             // A restarted log replica serves no entry from before its snapshot.
             cluster.killNodes(1, WORKER_ID);
-            Files.move(workerDirectory, clusterDirectory.resolve("copied"));
+            Path copiedDirectory = Files.move(workerDirectory, clusterDirectory.resolve("copied"));
+            // The version of a topology depends on the order of the first heartbeats, and a higher one is refused.
+            Files.copy(copiedDirectory.resolve("topology"), foreignDirectory.resolve("topology"), REPLACE_EXISTING);
             Files.move(foreignDirectory, workerDirectory);
             cluster.startStoppedNodes();
 
