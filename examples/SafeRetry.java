@@ -26,7 +26,7 @@ public class SafeRetry {
 
     /**
      * Every attempt carries the same request id, so at most one of them commits. The id is local to a transaction
-     * block, so a connection pool cannot pass it to another write, and the driver cannot separate it from the UPDATE.
+     * block, so this form also works with a connection pool or PgBouncer, and wherever the driver splits the request.
      */
     static int depositAmount(String url, String requestId, long amount) throws SQLException, InterruptedException {
         for (int attempt = 1; ; attempt++) {

@@ -1,4 +1,7 @@
-"""Applies an UPDATE exactly once, even if its acknowledgment is lost. Usage: python safe_retry.py URL."""
+"""Applies an UPDATE exactly once, even if its acknowledgment is lost. Usage: python safe_retry.py URL.
+
+This is the form for a direct connection. With a connection pool or PgBouncer, set the id inside BEGIN, as SafeRetry.java does.
+"""
 
 import sys
 import time
@@ -19,7 +22,7 @@ def deposit_amount(url, request_id, amount):
     for attempt in range(1, MAX_ATTEMPTS + 1):
         try:
             with psycopg.connect(url, autocommit=True) as connection:
-                # A local id ends with its pipeline, so a connection pool cannot pass it to another write.
+                # A later write on this connection would need its own id, or RESET tidemark.request_id before it.
                 with connection.pipeline():
                     connection.execute("SELECT set_config('tidemark.request_id', %s, true)", [request_id])
                     update = "UPDATE example_accounts SET balance = balance + %s WHERE id = 1"

@@ -8,3 +8,5 @@ Found by the independent tester of clients, a model.
 - **Failed attempt.** The first fix remembered pairs of texts. The independent tester of the fixes, a model, got 25P01 for an unrelated write with the same text after a complete request.
 - **Rejected.** Resuming the id after the Sync could name another client's write behind PgBouncer. Refusing every write after an unused id would fail other clients of a pool.
 - **Test.** `BatchBoundaryTest.writeAfterTheDriversSyncNeverRunsWithoutItsId` and `writeWithTheSameTextMayFollowACompleteRequest`. [K178](bug-k178-unrecognized-driver-sync.md) is the remainder.
+
+Release 0.5.0 replaced this fix by [one that refuses the write](bug-k178-unrecognized-driver-sync.md#fix).

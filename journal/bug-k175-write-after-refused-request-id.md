@@ -6,3 +6,5 @@ Found by the independent tester of clients, a model.
 - **Cause.** The driver sends each statement of a string as a Query, all before it reads a response. An error skips only the rest of one Query.
 - **Fix.** After a refused id, `SplitRequestGuard` refuses the writes without an id that had arrived before the response was sent. The example uses a transaction block, which works in every query mode.
 - **Test.** `BatchBoundaryTest.writeThatFollowsARefusedIdInSimpleModeDoesNotRun`, `DriversTest.retryExampleWorksInSimpleQueryMode`.
+
+Release 0.5.0 replaced this fix by [one that refuses the write](bug-k178-unrecognized-driver-sync.md#fix).

@@ -1,6 +1,6 @@
-# Some Syncs of a driver still separate a write from its request id
+# A driver's Sync separated a write from its request id
 
-Open. The remainder of [K171](bug-k171-write-separated-from-request-id.md), found by the model that fixed it.
+The remainder of [K171](bug-k171-write-separated-from-request-id.md), found by the model that fixed it.
 
 - **Symptom.** Outside BEGIN, if a query or a write follows the id and the driver then sends Sync, later writes can run without the id and without an error. That happens where pgJDBC splits a batch for its size or for generated keys. It also happens once the driver has prepared the statement after the Sync again, as for other parameter types, and behind PgBouncer, which shares statements and may give the two parts different server connections.
 - **Cause.** The gateway receives the same messages as for a complete request that an unrelated write follows, and both of those must succeed.
@@ -10,7 +10,30 @@ Open. The remainder of [K171](bug-k171-write-separated-from-request-id.md), foun
   - Behind PgBouncer, a complete request of 255 statements got TM003 instead of its stored results.
 - **Why no better estimate exists.** The messages of the two cases are identical. Resuming the id can lose an unrelated write, and refusing the write fails a correct program.
 - **Simple mode.** The reverted change resumed the id only if the next Query had arrived, which the same tester showed to depend on packet timing. A session's id now always ends with its first write. The refusal of [K175](bug-k175-write-after-refused-request-id.md) still depends on timing: a Query that arrives after the previous response looks like a new call of a client that has handled the error, which must succeed.
-- **Test.** `BatchBoundaryTest.localIdCoversABatchThatTheDriverSplitsForItsSize`, which is expected to fail.
-  `SplitRequestTest` has the three regressions, each seen to fail before the revert, and expected failures for the other splits.
 
-The independent tester of clients, a model, found the same split in psycopg: a nested `transaction()` or `pipeline()` block sends Sync inside a pipeline. Its messages equal those of a complete request followed by another, so the server cannot refuse it.
+The independent tester of clients, a model, found the same split in psycopg: a nested `transaction()` or `pipeline()` block sends Sync inside a pipeline.
+A pgJDBC batch of 300 rows that was submitted twice left 345.
+
+## Fix
+
+The paragraphs above assume that a write after a complete request must succeed. Release 0.5.0 gives that up, because it is the only one of the
+two outcomes that a program can repair. `RequestScope` has one invariant: once an id has applied outside BEGIN, every write needs an id until
+the client sends RESET. No rollback undoes that. Behind PgBouncer the rest may reach another session, so whatever would open a request ends the
+session instead. `SplitRequestGuard`, its recognition of pgJDBC's statement names and its test for pending input are deleted.
+
+| Option | Why not |
+|---|---|
+| Refuse only after a replay or a refused id | A client that looks the id up and sends the rest anew causes neither, and mixed pools would fail only during outages |
+| An id inside each statement | Every row of a batch has the same id, so an equal row after a split would pass for a resubmission |
+| Refuse all ids outside BEGIN | It removes ids from DDL and split pipelines, and adds statements to the commonest request |
+| Refuse only from the next Sync on | `id; INSERT; ROLLBACK; INSERT` would depend on where the driver sends Sync, and it needs a second flag |
+| On a pooled session, also refuse a session's id inside BEGIN | It ends with its block if that writes or reads, so it is safe; only one that outlives its block ends the session |
+
+- **Wrong guess.** The first version opened a request only when the assignment itself failed. `ProtocolFuzzTest` showed that the result then depended on
+  queueing: in `INSERT; SET id`, a failing INSERT is reported while SET runs if it was queued, and makes the session skip SET otherwise. `FailedAssignments`
+  therefore examines skipped statements too, up to a skipped BEGIN.
+- **One rule fewer.** A block that `COMMIT; BEGIN` leaves open without a write kept the id only if the same pipeline had assigned it. It is as ambiguous as
+  a Sync, so now it never does, and its write is refused. With that, the eight flags of `RequestId` became one enum.
+- **Kept.** A session's id still survives "cached plan must not change result type" for the same statement. Without it, asyncpg and pgJDBC would turn their silent repetition into 25P01.
+- **Tests.** `RequestIdScopeTest`, including 500 random scripts with Sync anywhere; `SplitRequestTest`, `BatchBoundaryTest` and `PooledRequestIdTest` with pgJDBC and PgBouncer.
+  The tests that expected a write without an id to succeed after a request now expect 25P01, and success after RESET. The planted bug is `outcome-write-without-id`.

@@ -16,3 +16,5 @@ even if that write has already committed with `COMMIT AND CHAIN`.
 ## Test
 
 `RequestIdScopeTest.namesOnlyTransactionsOfItsRequest`.
+
+Release 0.5.0 replaced this fix by [one that refuses the write](bug-k178-unrecognized-driver-sync.md#fix).

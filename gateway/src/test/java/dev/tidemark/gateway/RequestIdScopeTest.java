@@ -2,6 +2,8 @@ package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,20 +50,22 @@ class RequestIdScopeTest extends GatewayFixture {
                 "La; R1; Lb; R2; RESET ALL; R3 | a[1] b[2] [3]",
                 "La; B1; La; B2 | a[1, 2]",
                 "BEGIN; La; B1 / ROLLBACK; B2 | [2]",
-                "Sa / BEGIN; B998 / COMMIT; B2 | [2]",
-                "La; B1; ROLLBACK; B2 | [2]",
+                "Sa / BEGIN; B998 / COMMIT; RESET ALL; B2 | [2]",
+                "La; B1; ROLLBACK; RESET ALL; B2 | [2]",
                 "La; R1; B2; ROLLBACK; R3 | a[1] a/2[3]",
-                "La; R1; BEGIN; B2 / ROLLBACK; B3 | a[1] [3]",
+                "La; R1; BEGIN; B2 / ROLLBACK; DISCARD ALL; B3 | a[1] [3]",
                 "BEGIN; La; B1 / COMMIT; BEGIN / B2 / COMMIT | a[1] [2]",
                 "BEGIN; Sa; B1; COMMIT; B2 | a[1] [2]",
-                "Sa / BEGIN; B1; COMMIT; BEGIN / B2; COMMIT | a[1] [2]",
-                "La; BEGIN; B1; COMMIT; BEGIN; B2 / COMMIT; B3 | a[1] a/2[2] [3]",
-                "La; BEGIN; B1; COMMIT; BEGIN / B2 / COMMIT; B3 | a[1] a/2[2] [3]",
-                "Sa; BEGIN; B1; COMMIT; BEGIN / B2 / COMMIT; BEGIN / B3; COMMIT | a[1] a/2[2] [3]",
-                "La; BEGIN; COMMIT; BEGIN / B1 / COMMIT; B2 | a[1] [2]",
-                "La; R1; BEGIN; ROLLBACK; BEGIN / B2; COMMIT | a[1] a/2[2]",
-                "Sa / BEGIN; COMMIT; BEGIN; B1; COMMIT AND CHAIN / B2; COMMIT; B3 | a[1] a/2[2] [3]",
-                "BEGIN; Sa; COMMIT / B1 / B2 | a[1] [2]",
+                "La; BEGIN; B1; COMMIT; BEGIN; B2 / COMMIT; RESET ALL; B3 | a[1] a/2[2] [3]",
+                "Sa / BEGIN; COMMIT; BEGIN; B1; COMMIT AND CHAIN / B2; COMMIT | a[1] a/2[2]",
+                "La; B1 / RESET tidemark.request_id / B2 | a[1] [2]",
+                "La; B1 / SELECT set_config('tidemark.request_id', '', true); B2 | a[1] [2]",
+                "La; B1 / BEGIN; RESET tidemark.request_id; ROLLBACK / B2 | a[1] [2]",
+                "La; B1 / SELECT v FROM t / Lb; B2 / BEGIN; Lc; B3; COMMIT | a[1] b[2] c[3]",
+                "B998; BEGIN; La; B1; COMMIT / B2 | [2]",
+                "BEGIN; B1; La / ROLLBACK / B2 | [2]",
+                "BEGIN; La; B998; COMMIT / ROLLBACK / B2 | [2]",
+                "SELECT current_setting('tidemark.request_id')::int / B1 | [1]",
                 "BEGIN; Sa; SET statement_timeout = 0; COMMIT / B1 | a[1]",
                 "BEGIN; Sa / SELECT v FROM t / COMMIT / B1 | [1]",
                 "BEGIN; SELECT v FROM t / Sa / COMMIT / B1 | a[1]",
@@ -82,12 +86,134 @@ class RequestIdScopeTest extends GatewayFixture {
         assertThat(String.join(" ", coordinator.commits)).isEqualTo(expectedCommits);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "La; B1 / B2 | a[1]",
+                "La; B1 / CREATE TABLE u (id int) | a[1]",
+                "La; B1 / COPY t FROM STDIN | a[1]",
+                "La; B1 / BEGIN; B2 | a[1]",
+                "La; B1 / BEGIN; Lb; B2; COMMIT / B3 | a[1] b[2]",
+                "La; SELECT v FROM t / R1 | ''",
+                "La / B1 | ''",
+                "Sa / B1 / B2 | a[1]",
+                "Sa / B998 / B2 | ''",
+                "La; B1; ROLLBACK; B2 | ''",
+                "La; B1; RESET tidemark.request_id / B2 | ''",
+                "Sa / BEGIN; B998 / COMMIT; B2 | ''",
+                "Sa / BEGIN / B1; COMMIT; B2 | a[1]",
+                "La; R1; BEGIN; B2 / ROLLBACK; B3 | a[1]",
+                "La; BEGIN; B1; COMMIT; BEGIN; B2 / COMMIT; B3 | a[1] a/2[2]",
+                "Sa / BEGIN; B1; COMMIT; BEGIN / B2 | a[1]",
+                "La; BEGIN; B1; COMMIT; BEGIN / B2 | a[1]",
+                "Sa; BEGIN; B1; COMMIT; BEGIN / B2 | a[1]",
+                "La; BEGIN; COMMIT; BEGIN / B1 | ''",
+                "La; R1; BEGIN; ROLLBACK; BEGIN / B2 | a[1]",
+                "BEGIN; Sa; COMMIT / B1 / B2 | a[1]",
+                "BEGIN; Sa; COMMIT; B1 / B2 | a[1]",
+                "Sa / BEGIN; SAVEPOINT s; RESET ALL; ROLLBACK TO s; B1; COMMIT / B2 | a[1]",
+                "B1; La / B2 | ''",
+                "B998; La / B2 | ''",
+                "SELECT missing_column; La; B1 / B2 | ''",
+                "SET tidemark.request_id = 'timed:malformed' / B1 | ''",
+                "SET tidemark.request_id = unquoted-text / B1 | ''",
+                "SELECT set_config('tidemark.request_id', missing_column, true) / B1 | ''",
+                "SELECT set_config('tidemark.request_id', (SELECT 'a' FROM t), true) / B1 | ''",
+                "SELECT set_config('tidemark.request_id', (1 % 0)::text, true) / B1 | ''"
+            })
+    void refusesWriteWithoutIdUntilRequestIsEnded(String script, String expectedCommits) {
+        assertThat(runScript(script)).matches(".*E\\(25P01\\) Z\\([IE]\\)");
+        assertThat(client.getLastMessage()).contains("has not run", "stays committed");
+        assertThat(client.getDiagnosticFields('H')).last().asString().contains("BEGIN", "RESET");
+        assertThat(String.join(" ", coordinator.commits)).isEqualTo(expectedCommits);
+
+        runScript("ROLLBACK / RESET tidemark.request_id / B7");
+        assertThat(coordinator.commits).endsWith("[7]");
+    }
+
+    @Test
+    void failedAssignmentWhoseNameIsParameterOpensRequest() {
+        client.addParse("", "SELECT set_config($1, (1 % $2::int)::text, true)")
+                .addBind("", "", "tidemark.request_id", 0)
+                .addExecute("", 0);
+        assertThat(client.sync()).endsWith("E(22012) Z(I)");
+        assertThat(runScript("B1")).isEqualTo("E(25P01) Z(I)");
+    }
+
+    @Test
+    void noWriteCommitsWithoutIdWhereverSyncFalls() {
+        List<String> statements = List.of(
+                "B1",
+                "R2",
+                "B998",
+                "SELECT v FROM t",
+                "BEGIN",
+                "COMMIT",
+                "ROLLBACK",
+                "COMMIT AND CHAIN",
+                "SAVEPOINT s",
+                "ROLLBACK TO s",
+                "Lb",
+                "Sc");
+        Random random = new Random(178);
+        for (int round = 0; round < 500; round++) {
+            StringBuilder script = new StringBuilder("ROLLBACK / RESET ALL /" + (random.nextBoolean() ? "La" : "Sa"));
+            for (int index = 0; index < 10; index++) {
+                script.append(random.nextInt(3) == 0 ? "/" : ";")
+                        .append(statements.get(random.nextInt(statements.size())));
+            }
+            runScript(script.toString());
+            assertThat(coordinator.commits).as("%s", script).noneMatch(commit -> commit.startsWith("["));
+        }
+        assertThat(coordinator.commits).hasSizeGreaterThan(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"order/2, false", "order/8841, false", "order/1, true", "order/02, true", "order:2, true", "2/a, true"})
+    void refusesIdThatEndsWithTransactionNumber(String id, boolean isAccepted) {
+        assertThat(client.runQuery("SET tidemark.request_id = '" + id + "'"))
+                .isEqualTo(isAccepted ? "C(SET) Z(I)" : "E(22023) Z(I)");
+        assertThat(runScript("B1")).isEqualTo(isAccepted ? "C(INSERT 0 1) Z(I)" : "E(25P01) Z(I)");
+    }
+
+    private WireClient connectAsPgBouncer() {
+        WireClient pooled = openSocket(gateway).addPacket(3 << 16, "database", "tidemark", "user", "tidemark", "");
+        assertThat(pooled.readUntilReady()).endsWith("Z(I)");
+        return pooled;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET LOCAL tidemark.request_id = 'a'",
+                "SET tidemark.request_id = 'a'",
+                "SET tidemark.request_id = unquoted-text",
+                "BEGIN; SET tidemark.request_id = 'a'; COMMIT"
+            })
+    void endsPooledSessionWhoseIdAppliesOutsideBlock(String assignment) {
+        WireClient pooled = connectAsPgBouncer();
+        assertThat(pooled.runQuery(assignment + ";" + formatInsert(1)))
+                .contains("(25P01)")
+                .doesNotContain("Z(");
+        assertThat(pooled.getDiagnosticFields('H')).singleElement().asString().contains("BEGIN");
+        assertThat(coordinator.commits).isEmpty();
+    }
+
+    @Test
+    void pooledSessionMixesNamedBlocksAndOtherWrites() {
+        client = connectAsPgBouncer();
+        assertThat(runScript("BEGIN; La; B1; COMMIT / B2 / BEGIN; Sb; B3; COMMIT / DISCARD ALL / B4"))
+                .doesNotContain("E(");
+        assertThat(coordinator.commits).containsExactly("a[1]", "[2]", "b[3]", "[4]");
+    }
+
     private void failCachedUpdate(String columnName) {
         client.addMessage('C', 'S', "cached")
                 .addParse("cached", CACHED_UPDATE)
                 .addMessage('D', 'S', "cached")
                 .sync();
-        client.runQuery("ALTER TABLE t ADD COLUMN " + columnName + " int");
+        client.runQuery("RESET tidemark.request_id; ALTER TABLE t ADD COLUMN " + columnName + " int");
         client.runQuery("SET tidemark.request_id = 'a'");
         assertThat(client.addBind("", "cached", 1).addExecute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
     }
@@ -99,7 +225,7 @@ class RequestIdScopeTest extends GatewayFixture {
         // The fake returns one column, so the result cannot be sent.
         client.addBind("", "", 1).addExecute("", 0).sync();
         failCachedUpdate("second");
-        client.runQuery(formatUpdate(2));
-        assertThat(coordinator.commits).containsExactly("a[1]", "[2]");
+        assertThat(client.runQuery(formatUpdate(2))).isEqualTo("E(25P01) Z(I)");
+        assertThat(coordinator.commits).containsExactly("a[1]");
     }
 }

@@ -169,7 +169,7 @@ class SplitModeTest extends GatewayFixture {
                 formatUpdate(2),
                 formatUpdate(3),
                 formatInsert(4));
-        client.runPipeline(formatUpdate(5));
+        client.runPipeline("RESET tidemark.request_id", formatUpdate(5));
         client.runQuery("SET tidemark.request_id = 'b'");
         client.runQuery(formatSelect(1));
         client.runQuery(formatUpdate(6));
@@ -184,11 +184,11 @@ class SplitModeTest extends GatewayFixture {
         for (String[] failing : new String[][] {{formatUpdate(FAILING_KEY)}, {formatInsert(1), "SELEC"}}) {
             client.runQuery("SET tidemark.request_id = 'a'");
             client.runPipeline(failing);
-            client.runQuery(formatUpdate(2));
+            assertThat(client.runQuery(formatUpdate(2))).isEqualTo("E(25P01) Z(I)");
         }
         client.runPipeline("SET tidemark.request_id = 'b'", "SELEC");
-        client.runQuery(formatUpdate(3));
-        assertThat(coordinator.commits).containsExactly("[2]", "[2]", "[3]");
+        assertThat(client.runQuery(formatUpdate(3))).isEqualTo("E(25P01) Z(I)");
+        assertThat(coordinator.commits).isEmpty();
     }
 
     @Test

@@ -9,6 +9,14 @@ public final class OutcomeErrors {
 
     public static SqlError createFenced(Outcome fence) {
         TransactionId id = fence.id();
+        if (fence.isForeign()) {
+            return createError(
+                            SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS,
+                            id,
+                            "was used by a separate request at timestamp " + fence.timestamp())
+                    .withHint(
+                            "The earlier transactions of this request are committed. Send the others under a new request id.");
+        }
         if (fence.isUnknown()) {
             return createError(
                             SqlState.REQUEST_TOO_OLD,

@@ -80,6 +80,12 @@ public sealed interface TransactionId {
             return number > 0 ? createNumbered(numbered.text(), number) : null;
         }
 
+        /** Returns the id of the transaction before this one in its pipeline, or null if this id has no number. */
+        public @Nullable Request findPredecessor() {
+            Numbered numbered = parseNumber();
+            return numbered.number() == 1 ? null : createNumbered(numbered.text(), numbered.number() - 1);
+        }
+
         /** Returns the only id whose follower this one can be, or an equal id if there is none. */
         public Request getBlockStart() {
             Numbered numbered = parseNumber();

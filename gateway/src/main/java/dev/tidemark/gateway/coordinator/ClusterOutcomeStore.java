@@ -97,6 +97,9 @@ final class ClusterOutcomeStore implements OutcomeStore {
                     openReader(ids, clusterSnapshot, cancellation).awaitOutcomesWithoutResults();
             for (TransactionId next : ids) {
                 Outcome outcome = outcomes.get(next);
+                if (outcome != null && !committed.isEmpty()) {
+                    outcome = outcome.asSuccessorOf(committed.getLast());
+                }
                 if (outcome == null || !outcome.committed()) {
                     return outcome;
                 }

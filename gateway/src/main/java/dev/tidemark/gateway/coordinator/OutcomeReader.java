@@ -34,6 +34,7 @@ final class OutcomeReader {
     /** A summarized outcome, and the row that a look-up makes of it. */
     private static final int LISTED_OUTCOME_BYTES = 384;
 
+    private final Services services;
     private final DataSource source;
     private final List<TransactionId> ids;
     private final long timestamp;
@@ -42,6 +43,7 @@ final class OutcomeReader {
 
     /** Starts to read the outcomes of {@code ids}. The session ids among them must be all those of one commit request. */
     OutcomeReader(Services services, DataSource source, List<TransactionId> ids, long timestamp) {
+        this.services = services;
         this.source = source;
         this.ids = ids;
         this.timestamp = timestamp;
@@ -125,10 +127,29 @@ final class OutcomeReader {
                                     ? update.row()
                                     : compact));
         }
-        return decodeRows(rowsByKey.values());
+        return fenceForeignOutcomes(decodeRows(rowsByKey.values()));
     }
 
-    /** Like {@link #awaitOutcomes}, without the second read that the result rows of permanent ids take. */
+    /** Only a resubmission that starts after its first transaction needs another read for this. */
+    private Map<TransactionId, Outcome> fenceForeignOutcomes(Map<TransactionId, Outcome> outcomes) {
+        Map<TransactionId, Outcome> checked = new HashMap<>(outcomes);
+        Set<TransactionId> readIds = new HashSet<>(ids);
+        for (TransactionId id : ids) {
+            if (outcomes.get(id) instanceof Outcome outcome
+                    && id instanceof TransactionId.Request request
+                    && request.findPredecessor() instanceof TransactionId previousId) {
+                Outcome predecessor = readIds.contains(previousId)
+                        ? outcomes.get(previousId)
+                        : new OutcomeReader(services, source, List.of(previousId), timestamp)
+                                .awaitOutcomesWithoutResults()
+                                .get(previousId);
+                checked.put(id, predecessor == null ? outcome : outcome.asSuccessorOf(predecessor));
+            }
+        }
+        return checked;
+    }
+
+    /** Like {@link #awaitOutcomes}, without the further reads for the result rows of permanent ids and for predecessors. */
     Map<TransactionId, Outcome> awaitOutcomesWithoutResults() {
         return decodeRows(awaitRows());
     }

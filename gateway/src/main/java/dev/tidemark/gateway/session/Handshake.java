@@ -83,7 +83,8 @@ final class Handshake {
                     .withHint("The only database is \"" + DATABASE_NAME + "\".")
                     .toException();
         }
-        SessionSettings settings = new SessionSettings(collectDefaults(catalog, user, parameters));
+        SessionSettings settings =
+                new SessionSettings(collectDefaults(catalog, user, parameters), isPgBouncer(parameters));
         services.registry().admitSession(activity, new Login(userName, user.id(), catalog.version()));
         checkCredentialsUnchanged(activity.getLogin(), user);
         reader.acceptLargeMessages();

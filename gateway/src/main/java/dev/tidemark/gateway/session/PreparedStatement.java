@@ -13,7 +13,6 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,9 +41,6 @@ final class PreparedStatement {
 
     private boolean isDescribedAsPlaceholder;
 
-    /** The text hash of the statement that precedes this one in the driver's string, if {@link SplitRequestGuard} knows one. */
-    private @Nullable HashCode predecessorHash;
-
     /** {@code literalValues} is present if {@code compiled} is the plan of {@code text} with its literals as parameters. */
     PreparedStatement(
             PlanCache planCache,
@@ -71,15 +67,6 @@ final class PreparedStatement {
                 : text;
     }
 
-    @Nullable
-    HashCode getPredecessorHash() {
-        return predecessorHash;
-    }
-
-    void setPredecessorHash(HashCode hash) {
-        predecessorHash = hash;
-    }
-
     HashCode getTextHash() {
         if (textHash == null) {
             textHash = StatementDigests.hashText(text);
@@ -90,10 +77,6 @@ final class PreparedStatement {
     /** Returns whether the client gave the type of a parameter, as opposed to leaving it to the planner. */
     boolean isDeclared(int parameterIndex) {
         return parameterIndex < declaredOids.length && StatementPreparer.isDeclared(declaredOids[parameterIndex]);
-    }
-
-    boolean hasSameDeclaredTypes(PreparedStatement other) {
-        return Arrays.equals(declaredOids, other.declaredOids);
     }
 
     long getRetainedBytes() {

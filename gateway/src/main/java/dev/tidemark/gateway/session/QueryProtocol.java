@@ -37,7 +37,7 @@ final class QueryProtocol {
     private final StatementStore store;
     private final StatementPreparer preparer;
     private final StatementExecutor executor;
-    private final SplitRequestGuard splitRequests;
+    private final FailedAssignments assignments;
     private boolean isTimerOfExecutedStatement;
 
     QueryProtocol(
@@ -56,12 +56,13 @@ final class QueryProtocol {
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
-        this.splitRequests = new SplitRequestGuard(resources.settings(), reader);
+        this.assignments = new FailedAssignments(resources.settings().getRequestScope());
     }
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
     void handleQuery(String text) {
         restartTimerAfterExecution();
+        assignments.setCurrentText(text);
         store.closePortal("");
         store.removeStatement("");
         preparer.prepareQuery(
@@ -70,12 +71,13 @@ final class QueryProtocol {
     }
 
     private void executeSimple(PreparedStatement statement, Position position) {
+        assignments.setCurrentText(statement.getVisibleText());
         if (!statement.getParameterTypes().isEmpty()) {
             throw new SqlException(
                     SqlState.UNDEFINED_PARAMETER,
                     "there is no parameter $" + statement.getParameterTypes().size());
         }
-        resources.settings().bindStatement(statement.getVisibleText());
+        resources.settings().getRequestScope().bindStatement(statement.getVisibleText());
         Portal portal = createPortal(statement, Row.EMPTY, Formats.TEXT, 0);
         portal.setDescription(Portal.Description.IF_ROWS);
         executePortal(portal, 0, position);
@@ -87,19 +89,20 @@ final class QueryProtocol {
 
     void handleParse(FrontendMessage.Parse parse) {
         restartTimerAfterExecution();
+        assignments.setCurrentText(parse.text());
         if (parse.statementName().isEmpty()) {
             store.removeStatement("");
         }
         PreparedStatement statement = preparer.prepareText(parse.text(), parse.parameterOids());
         store.addStatement(parse.statementName(), statement);
-        splitRequests.recordParse(parse.statementName(), statement);
         writer.writeSignal(Signal.PARSE_COMPLETE);
     }
 
     void handleBind(FrontendMessage.Bind bind) {
         restartTimerAfterExecution();
         PreparedStatement statement = store.getStatement(bind.statementName());
-        resources.settings().bindStatement(statement.getVisibleText());
+        assignments.setCurrentText(statement.getVisibleText());
+        resources.settings().getRequestScope().bindStatement(statement.getVisibleText());
         preparer.revalidatePlan(statement);
         Row parameters = preparer.decodeParameters(statement, bind);
         Portal portal = createPortal(statement, parameters, bind.resultFormats(), reader.getLastMessageBytes());
@@ -163,9 +166,26 @@ final class QueryProtocol {
     }
 
     private void executePortal(Portal portal, int maxRowCount, Position position) {
-        splitRequests.checkExecution(portal);
+        assignments.setCurrentPortal(portal);
         executor.executePortal(portal, maxRowCount, position);
+        assignments.clearStatement();
         isTimerOfExecutedStatement = true;
+    }
+
+    /** Call it when the current message has failed outside a block. */
+    void failMessage() {
+        assignments.failCurrentStatement();
+    }
+
+    /** Call it for each message that an error outside a block makes the session skip. */
+    void skipMessage(FrontendMessage message) {
+        if (message instanceof FrontendMessage.Parse parse) {
+            assignments.skipStatement(parse.text());
+        } else if (message instanceof FrontendMessage.Bind bind
+                && !bind.statementName().isEmpty()
+                && store.findStatement(bind.statementName()) instanceof PreparedStatement statement) {
+            assignments.skipStatement(statement.getVisibleText());
+        }
     }
 
     /** The next statement is planned under its own timeout, which the previous one may have changed or used up. */
@@ -178,7 +198,7 @@ final class QueryProtocol {
 
     void endPipeline() {
         isTimerOfExecutedStatement = false;
-        splitRequests.endPipeline();
+        assignments.clearStatement();
     }
 
     void handleClose(FrontendMessage.Close close) {

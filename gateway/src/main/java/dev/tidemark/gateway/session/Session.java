@@ -107,6 +107,9 @@ final class Session implements AutoCloseable {
                     handleMessage(message);
                 } else {
                     hasSkippedStatement |= message instanceof FrontendMessage.Execute || expectsReady(message);
+                    if (!machine.isInTransactionBlock()) {
+                        queries.skipMessage(message);
+                    }
                 }
             } catch (ConnectionClosedException e) {
                 throw e;
@@ -209,7 +212,7 @@ final class Session implements AutoCloseable {
             }
             machine.endStatements();
             if (!machine.isInTransactionBlock()) {
-                settings.checkLocalRequestIdUsed();
+                settings.getRequestScope().checkLocalIdUsed();
             }
         } else if (unavailableError != null && hasSkippedStatement) {
             // The client sent these statements before it had read that error, and must not take them for committed.
@@ -230,6 +233,7 @@ final class Session implements AutoCloseable {
         store.closeUnsuspendedPortals();
         if (!machine.isInTransactionBlock()) {
             store.endTransaction(false);
+            queries.failMessage();
         }
         services.metrics().recordError(error.state());
         writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);

@@ -11,6 +11,7 @@ import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.LocalQuery;
+import dev.tidemark.gateway.settings.RequestScope.StatementRole;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.transaction.BoundSnapshot;
 import dev.tidemark.gateway.transaction.ResultReceiver;
@@ -139,6 +140,7 @@ final class StatementExecutor {
                 : portal.getPlan();
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
+        settings.getRequestScope().beginStatement(classifyStatement(compiled));
         access.checkStatement(compiled, settings.getValues().readOnly());
         ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
@@ -195,6 +197,22 @@ final class StatementExecutor {
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
         }
+    }
+
+    private static StatementRole classifyStatement(CompiledStatement statement) {
+        if (statement.localQuery() != null) {
+            return statement.settingChanges().isEmpty() ? StatementRole.COMMAND : StatementRole.ASSIGNMENT;
+        }
+        return switch (statement.getKind()) {
+            case BLIND_WRITE, READ_DEPENDENT_WRITE, DDL -> StatementRole.WRITE;
+            case QUERY -> StatementRole.QUERY;
+            case SUBSCRIBE, SESSION ->
+                switch (statement.parsed().node()) {
+                    case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.Commit _ ->
+                        StatementRole.ASSIGNMENT;
+                    default -> StatementRole.COMMAND;
+                };
+        };
     }
 
     /** Runs the {@code set_config} calls of a query whose columns are all evaluated in {@code context}. */

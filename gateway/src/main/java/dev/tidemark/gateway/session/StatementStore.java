@@ -33,6 +33,11 @@ final class StatementStore {
         return cursors;
     }
 
+    @Nullable
+    PreparedStatement findStatement(String name) {
+        return statements.get(name);
+    }
+
     PreparedStatement getStatement(String name) {
         PreparedStatement statement = statements.get(name);
         if (statement == null) {

@@ -3,41 +3,34 @@ package dev.tidemark.gateway.settings;
 import com.google.common.base.Utf8;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Limits;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import org.jspecify.annotations.Nullable;
+import dev.tidemark.gateway.settings.RequestScope.StatementRole;
 
-/**
- * One assignment of {@code tidemark.request_id}. One that is made inside a transaction block names that block and those that
- * are chained to it. Any other names the write transactions of one pipeline, and the block that the pipeline leaves open. For
- * the session's thread only.
- */
+/** One assignment of {@code tidemark.request_id}, whose {@link State} says what ends it. For the session's thread only. */
 final class RequestId {
     private final String text;
     private final boolean local;
+    private State state;
     private int committedCount;
-    private boolean coversPipeline;
-    private boolean precedesWrite;
 
-    /** Whether a statement other than an assignment or a COMMIT has followed the id. */
-    private boolean hasRequestStatement;
-
-    private boolean precedesQuery;
-
-    /** Whether the id was assigned inside a block whose chain has not ended. */
-    private boolean isAssignedInBlock;
-
-    /** Whether the current pipeline has assigned this id outside a block. */
-    private boolean isAssignedInPipeline;
-
-    /** Whether the current pipeline has ended a block, and no write has followed. */
-    private boolean hasEndedBlock;
-
-    /** The text of the first statement that the current pipeline has bound under this id. */
-    private @Nullable String firstText;
-
-    /** Present while the id is valid only for a driver's repetition of the pipeline that started with this text. */
-    private @Nullable String repeatedText;
+    private enum State {
+        /** Local and assigned outside a block, with no statement after it. The end of its pipeline is an error. */
+        UNUSED,
+        /** It names the write transactions up to the end of the pipeline, and a block that is open then. */
+        PIPELINE,
+        /** As {@link #PIPELINE}, after a block has ended. A block that has no write by the end of the pipeline may be unrelated. */
+        BETWEEN_BLOCKS,
+        /** It names the open block and those that are chained to it. */
+        BLOCK,
+        /** A session's id that waits for its first write. */
+        PENDING,
+        /** As {@link #PENDING}, inside a block that an earlier pipeline opened. */
+        PENDING_IN_OPEN_BLOCK,
+        /** As {@link #PENDING}, inside the block that assigned it. Such a block without a query is how a driver without autocommit sends SET. */
+        PENDING_IN_OWN_BLOCK
+    }
 
     /** A {@code local} id ends with its pipeline or block even if that writes nothing, so no pool can pass it on. */
     RequestId(String text, boolean local, boolean isInBlock) {
@@ -46,91 +39,86 @@ final class RequestId {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "tidemark.request_id exceeds " + Limits.MAX_REQUEST_ID_BYTES + " bytes");
         }
-        this.text = TransactionId.Request.parse(text).text();
+        if (TransactionId.Request.parse(text).findPredecessor() != null) {
+            throw SqlError.of(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "request id \"" + text + "\" ends with /<number>, which is reserved for the later"
+                                    + " transactions of a request")
+                    .withHint("Use another separator, such as a colon. Resubmit a whole request under its own id.")
+                    .toException();
+        }
+        this.text = text;
         this.local = local;
-        this.isAssignedInBlock = isInBlock;
-        this.coversPipeline = !isAssignedInBlock;
-        this.isAssignedInPipeline = !isAssignedInBlock;
+        if (local) {
+            state = isInBlock ? State.BLOCK : State.UNUSED;
+        } else {
+            state = isInBlock ? State.PENDING_IN_OWN_BLOCK : State.PENDING;
+        }
     }
 
     String getText() {
         return text;
     }
 
-    void bindStatement(String statementText) {
-        firstText = firstText == null ? statementText : firstText;
-        if (statementText.equals(repeatedText)) {
-            repeatedText = null;
-        }
-    }
-
-    void markRequestStatement(boolean isQuery) {
-        precedesQuery |= isQuery;
-        hasRequestStatement = true;
-    }
-
-    /** Returns whether the id still applies. */
-    boolean beginStatement(boolean isWrite) {
-        precedesWrite |= isWrite;
-        hasEndedBlock &= !isWrite;
-        return !isWrite || repeatedText == null;
+    /** Returns the id of the transaction at {@code index} among those that have not committed: {@code text}, {@code text/2} and so on. */
+    TransactionId.Request getId(int index) {
+        return TransactionId.Request.createNumbered(text, committedCount + index + 1);
     }
 
     boolean hasCommitted() {
         return committedCount > 0;
     }
 
+    boolean isUnused() {
+        return state == State.UNUSED;
+    }
+
+    void beginStatement(StatementRole role) {
+        boolean isWrite = role == StatementRole.WRITE;
+        state = switch (state) {
+            case UNUSED -> role == StatementRole.ASSIGNMENT ? state : State.PIPELINE;
+            case PENDING, BETWEEN_BLOCKS -> isWrite ? State.PIPELINE : state;
+            case PENDING_IN_OPEN_BLOCK -> isWrite ? State.BLOCK : state;
+            case PENDING_IN_OWN_BLOCK -> isWrite || role == StatementRole.QUERY ? State.BLOCK : state;
+            case PIPELINE, BLOCK -> state;
+        };
+    }
+
+    /** A transaction without a write commits too if it has locked rows. */
     void countCommit() {
+        beginStatement(StatementRole.WRITE);
         committedCount++;
     }
 
-    /** Returns whether the id is local and the pipeline has had nothing for it to name. */
-    boolean isLocalAndUnused() {
-        return local && !hasRequestStatement;
-    }
-
-    /** Returns whether the id outlasts the COMMIT of a block that no other is chained to. */
-    boolean commitBlock() {
-        // A block without a query after the assignment is how a driver without autocommit sends SET.
-        boolean endsRequest = isAssignedInBlock && precedesQuery;
-        isAssignedInBlock = false;
-        hasEndedBlock = true;
-        return coversPipeline || (isPending() && !endsRequest);
-    }
-
     /**
-     * Returns whether the id outlasts an unchained ROLLBACK. The next write must not pass for a request that has not committed.
-     * Once one has, the id keeps a resubmission from repeating the rest of its pipeline.
+     * Returns whether the id outlasts an unchained COMMIT or ROLLBACK. After a rollback, the next write must not pass for a
+     * request that has not committed. Once one has, the id keeps a resubmission from repeating the rest of its pipeline.
      */
-    boolean rollBack() {
-        hasEndedBlock = true;
-        return coversPipeline && committedCount > 0;
+    boolean endChain(boolean isCommitted) {
+        state = switch (state) {
+            case UNUSED, PIPELINE, BETWEEN_BLOCKS -> State.BETWEEN_BLOCKS;
+            case PENDING, PENDING_IN_OPEN_BLOCK, PENDING_IN_OWN_BLOCK -> State.PENDING;
+            case BLOCK -> state;
+        };
+        return state != State.BLOCK && (isCommitted || hasCommitted());
     }
 
-    /** Returns whether the id outlasts an error after which a driver may send the pipeline again without telling its caller. */
-    boolean awaitRepetition() {
-        repeatedText = firstText;
-        precedesWrite = false;
-        return repeatedText != null && !local && committedCount == 0;
+    /** Makes a session's id wait for its first write again, and returns whether that is possible. */
+    boolean restartPipeline() {
+        state = State.PENDING;
+        return !local && !hasCommitted();
     }
 
     /** Returns whether the id outlasts the pipeline that is ending. */
-    boolean endPipeline(TransactionPosition position) {
-        boolean namesOpenBlock = position.isInBlock() && (isAssignedInPipeline || !hasEndedBlock);
-        isAssignedInPipeline = false;
-        coversPipeline = !position.isInBlock();
-        hasEndedBlock = false;
-        firstText = null;
-        return namesOpenBlock || isPending();
-    }
-
-    /** Returns whether this is a session's id that waits for its first write. */
-    private boolean isPending() {
-        return !local && !precedesWrite && committedCount == 0;
-    }
-
-    /** Returns the id of the transaction at {@code index} among those that have not committed: {@code text}, {@code text/2} and so on. */
-    TransactionId.Request getId(int index) {
-        return TransactionId.Request.createNumbered(text, committedCount + index + 1);
+    boolean endPipeline(boolean isInBlock) {
+        if (!isInBlock) {
+            return state == State.PENDING;
+        }
+        state = switch (state) {
+            case UNUSED, PIPELINE -> State.BLOCK;
+            case PENDING -> State.PENDING_IN_OPEN_BLOCK;
+            case BETWEEN_BLOCKS, BLOCK, PENDING_IN_OPEN_BLOCK, PENDING_IN_OWN_BLOCK -> state;
+        };
+        return state != State.BETWEEN_BLOCKS;
     }
 }

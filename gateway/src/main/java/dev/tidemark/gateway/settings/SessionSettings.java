@@ -3,7 +3,6 @@ package dev.tidemark.gateway.settings;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
@@ -19,6 +17,7 @@ public final class SessionSettings {
     private static final int MAX_APPLICATION_NAME_COUNT = 128;
 
     private final SettingValues defaults;
+    private final RequestScope requestScope;
     private SettingValues committed;
     private SettingValues session;
     private SettingValues current;
@@ -27,37 +26,30 @@ public final class SessionSettings {
     private Set<String> applicationNames = Set.of();
 
     private @Nullable SettingValues reported;
-    private @Nullable RequestId requestId;
-    private @Nullable RequestIdEnd requestIdEnd;
-    private long requestIdAssignmentNumber;
     private long commitTimestamp;
     private long readTimestamp;
     private boolean commitTimestampChanged;
     private boolean readTimestampChanged;
 
-    /** How a request id ended although its request may have further statements. */
-    public enum RequestIdEnd {
-        /** It ended with its pipeline. */
-        EXPIRED,
-        /** Its assignment got an error. */
-        REFUSED
-    }
-
     /** The settings at a savepoint. */
     public static final class Snapshot {
         private final SettingValues session;
         private final SettingValues current;
-        private final @Nullable RequestId requestId;
+        private final RequestScope.Snapshot requestScope;
 
-        private Snapshot(SettingValues session, SettingValues current, @Nullable RequestId requestId) {
+        private Snapshot(SettingValues session, SettingValues current, RequestScope.Snapshot requestScope) {
             this.session = session;
             this.current = current;
-            this.requestId = requestId;
+            this.requestScope = requestScope;
         }
     }
 
-    /** {@code defaultValues} are canonical values by lower-case name, which RESET restores. */
-    public SessionSettings(Map<String, String> defaultValues) {
+    /**
+     * @param defaultValues canonical values by lower-case name, which RESET restores
+     * @param isPooled whether a pooler shares the session among its clients
+     */
+    public SessionSettings(Map<String, String> defaultValues, boolean isPooled) {
+        this.requestScope = new RequestScope(isPooled);
         this.defaults = SettingValues.of(defaultValues);
         this.committed = defaults;
         this.session = defaults;
@@ -68,11 +60,15 @@ public final class SessionSettings {
         return current;
     }
 
+    public RequestScope getRequestScope() {
+        return requestScope;
+    }
+
     /** Assigns a setting, or restores its default if {@code value} is null. A {@code local} value ends with the transaction. */
     public void setValue(String name, @Nullable String value, boolean local, TransactionPosition position) {
         String key = name.toLowerCase(Locale.ROOT);
         if (key.equals(Setting.REQUEST_ID.getKey())) {
-            setRequestId(value == null ? "" : value, local, position);
+            requestScope.assignId(value == null ? "" : value, local, position);
             return;
         }
         Setting.getParser(key);
@@ -99,7 +95,7 @@ public final class SessionSettings {
     }
 
     public void resetAll(TransactionPosition position) {
-        setRequestId("", false, position);
+        requestScope.assignId("", false, position);
         session = defaults;
         current = retainAccessMode(defaults, position);
     }
@@ -113,28 +109,6 @@ public final class SessionSettings {
                 : changed;
     }
 
-    private void setRequestId(String text, boolean local, TransactionPosition position) {
-        if (!position.hasUncommittedWrite()) {
-            try {
-                requestId = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
-                requestIdAssignmentNumber++;
-            } catch (SqlException e) {
-                requestIdEnd = RequestIdEnd.REFUSED;
-                throw e;
-            }
-        } else if (!text.equals(getRequestIdText())) {
-            throw SqlError.of(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "tidemark.request_id cannot change between the first write of a transaction and its end")
-                    .withHint("Set it before the first write, and end one request with COMMIT or Sync before the next.")
-                    .toException();
-        }
-    }
-
-    private String getRequestIdText() {
-        return requestId == null ? "" : requestId.getText();
-    }
-
     /** Returns the value of a setting, or throws 42704. */
     public String getValue(String key) {
         String value = captureValues().get(key);
@@ -146,7 +120,8 @@ public final class SessionSettings {
 
     /** Returns all current values. Later assignments do not change the result. */
     public Map<String, String> captureValues() {
-        return new CapturedSettings(getValues(), applicationNames, getRequestIdText(), commitTimestamp, readTimestamp);
+        return new CapturedSettings(
+                getValues(), applicationNames, requestScope.getText(), commitTimestamp, readTimestamp);
     }
 
     /** Returns the name and value of every setting. */
@@ -170,35 +145,14 @@ public final class SessionSettings {
         current = committed;
     }
 
-    /** Ends the request id as an unchained COMMIT of a block, or an unchained ROLLBACK, requires. */
-    public void endChain(boolean isCommitted) {
-        retainRequestIdIf(isCommitted ? RequestId::commitBlock : RequestId::rollBack);
-    }
-
-    /**
-     * Ends the request id of a pipeline that has failed outside a block. That can happen before any of its writes is even
-     * parsed, and the id must not name the next, unrelated write.
-     *
-     * @param mayBeRepeated whether drivers answer the error by sending the pipeline again
-     */
-    public void failPipeline(boolean mayBeRepeated) {
-        retainRequestIdIf(id -> mayBeRepeated && id.awaitRepetition());
-    }
-
-    private void retainRequestIdIf(Predicate<RequestId> transition) {
-        if (requestId != null && !transition.test(requestId)) {
-            requestId = null;
-        }
-    }
-
     public Snapshot takeSnapshot() {
-        return new Snapshot(session, current, requestId);
+        return new Snapshot(session, current, requestScope.takeSnapshot());
     }
 
     public void restoreSnapshot(Snapshot snapshot) {
         session = snapshot.session;
         current = snapshot.current;
-        requestId = snapshot.requestId;
+        requestScope.restoreSnapshot(snapshot.requestScope);
     }
 
     /** Returns the client's name for the next write transaction, or null if it gave none. */
@@ -208,63 +162,24 @@ public final class SessionSettings {
 
     /** Returns the client's name for the transaction that commits after {@code index} others have, or null if it gave none. */
     public TransactionId.@Nullable Request peekRequestId(int index) {
-        return requestId == null ? null : requestId.getId(index);
+        return requestScope.peekId(index);
     }
 
     /** Returns a number that changes with each assignment of the request id, even of an equal one. */
     public long getRequestIdAssignmentNumber() {
-        return requestIdAssignmentNumber;
+        return requestScope.getAssignmentNumber();
     }
 
     /** Returns whether an earlier transaction of the pipeline or chain has committed under the request id. */
     public boolean hasCommittedRequest() {
-        return requestId != null && requestId.hasCommitted();
+        return requestScope.hasCommitted();
     }
 
     /** Records that a transaction has committed at {@code timestamp}, under the next request id if there is one. */
     public void recordCommit(long timestamp) {
-        if (requestId != null) {
-            requestId.countCommit();
-        }
+        requestScope.countCommit();
         setCommitTimestamp(timestamp);
         commit();
-    }
-
-    /** Records that the client is about to run the statement with {@code text}. */
-    public void bindStatement(String text) {
-        if (requestId != null) {
-            requestId.bindStatement(text);
-        }
-    }
-
-    /** Records that a statement other than an assignment or a COMMIT is about to run. */
-    public void markRequestStatement(boolean isQuery) {
-        if (requestId != null) {
-            requestId.markRequestStatement(isQuery);
-        }
-    }
-
-    public void beginStatement(boolean isWrite) {
-        retainRequestIdIf(id -> id.beginStatement(isWrite));
-    }
-
-    /** Fails a pipeline outside a block that ends by setting a local request id, because the client's next write would lack it. */
-    public void checkLocalRequestIdUsed() {
-        if (requestId != null && requestId.isLocalAndUnused()) {
-            requestIdEnd = RequestIdEnd.REFUSED;
-            throw SqlError.of(
-                            SqlState.NO_ACTIVE_SQL_TRANSACTION,
-                            "a local tidemark.request_id ends with its pipeline, and no statement follows it there")
-                    .withHint("Set it after BEGIN, or send it in the same pipeline as the writes.")
-                    .toException();
-        }
-    }
-
-    /** Returns how a request id has ended since the previous call, or null. */
-    public @Nullable RequestIdEnd takeRequestIdEnd() {
-        RequestIdEnd end = requestIdEnd;
-        requestIdEnd = null;
-        return end;
     }
 
     public long getCommitTimestamp() {
@@ -283,10 +198,7 @@ public final class SessionSettings {
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */
     public void endPipeline(TransactionPosition position, BiConsumer<String, String> reporter) {
-        if (requestId != null && !requestId.endPipeline(position)) {
-            requestId = null;
-            requestIdEnd = RequestIdEnd.EXPIRED;
-        }
+        requestScope.endPipeline(position.isInBlock());
         SettingValues values = getValues();
         if (values != reported) {
             for (Setting setting : Setting.REPORTED) {

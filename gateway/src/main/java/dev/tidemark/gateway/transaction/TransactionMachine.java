@@ -130,9 +130,6 @@ public final class TransactionMachine {
             state = State.ATOMIC;
         }
         history.addStatement();
-        settings.beginStatement(kind == StatementKind.BLIND_WRITE
-                || kind == StatementKind.READ_DEPENDENT_WRITE
-                || kind == StatementKind.DDL);
     }
 
     /** A failed block only accepts a rollback, which must not fail by a timeout that it is about to undo. */
@@ -369,7 +366,7 @@ public final class TransactionMachine {
             throw e;
         }
         if (!implicit && !chain) {
-            settings.endChain(true);
+            settings.getRequestScope().endChain(true);
         }
         warnIfImplicit(implicit);
         return true;
@@ -385,7 +382,7 @@ public final class TransactionMachine {
         answerQueueBeforeRollback();
         rollBackTransaction();
         if (!chain) {
-            settings.endChain(false);
+            settings.getRequestScope().endChain(false);
         }
         warnIfImplicit(implicit);
     }
@@ -513,7 +510,7 @@ public final class TransactionMachine {
         SqlError annotated = firstError.equals(deferred) ? firstError : history.annotateError(firstError);
         if (!isInTransactionBlock()) {
             rollBackTransaction();
-            settings.failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));
+            settings.getRequestScope().failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));
         } else {
             state = State.FAILED;
             if (savepoints.isEmpty()) {

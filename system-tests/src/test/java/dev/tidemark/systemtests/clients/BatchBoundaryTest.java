@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.clients;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BatchBoundaryTest extends AtomicModeFixture {
     private static final int NO_FAILURE = -1;
     private static final String INCREMENT = "UPDATE shipments SET version = version + 1 WHERE id = 1";
+    private static final String RESET_ID = "RESET tidemark.request_id";
     private static final String SPLIT_DESCRIPTION = "without BEGIN the driver splits the batch, as the manual says";
 
     /** More executions than pgJDBC needs to switch to a server-side statement, which changes where it sends Sync. */
@@ -131,13 +131,13 @@ class BatchBoundaryTest extends AtomicModeFixture {
                 }
             }
             assertThat(refusalCount).as(SPLIT_DESCRIPTION).isPositive();
-            executeAll(connection, INCREMENT);
+            executeAll(connection, RESET_ID, INCREMENT);
             assertThat(sumVersions()).isEqualTo(EXECUTION_COUNT - refusalCount + 1);
         }
     }
 
     @Test
-    void writeWithTheSameTextMayFollowACompleteRequest() throws SQLException {
+    void writeWithTheSameTextMayFollowAnEndedRequest() throws SQLException {
         String sql = "UPDATE shipments SET version = version + 1, eta = ? WHERE id = 1 RETURNING dock";
         try (Connection connection = DriverManager.getConnection(url);
                 PreparedStatement request = connection.prepareStatement(
@@ -149,6 +149,7 @@ class BatchBoundaryTest extends AtomicModeFixture {
             for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
                 request.setString(1, UUID.randomUUID().toString());
                 request.execute();
+                executeAll(connection, RESET_ID);
                 update.execute();
             }
         }
@@ -167,6 +168,7 @@ class BatchBoundaryTest extends AtomicModeFixture {
             }
             executeAll(connection, "SET tidemark.request_id = '" + UUID.randomUUID() + "'");
             executeInsertBatch(insert, rewritesInserts ? 1 : null, 2);
+            executeAll(connection, RESET_ID);
             insert.setObject(1, 3);
             assertThat(insert.executeUpdate()).isOne();
         }
@@ -188,7 +190,7 @@ class BatchBoundaryTest extends AtomicModeFixture {
             for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
                 request.setTimestamp(1, new Timestamp(1_000));
                 request.execute();
-                executeAll(connection, INCREMENT);
+                executeAll(connection, RESET_ID, INCREMENT);
             }
         }
         assertThat(sumVersions()).isEqualTo(EXECUTION_COUNT);
@@ -205,17 +207,17 @@ class BatchBoundaryTest extends AtomicModeFixture {
             request.setString(1, requestId);
             assertThatThrownBy(request::execute).isInstanceOf(SQLException.class);
             assertThat(sumVersions()).isZero();
-            executeAll(connection, INCREMENT);
+            executeAll(connection, RESET_ID, INCREMENT);
             assertThat(sumVersions()).isOne();
         }
     }
 
     @Test
-    void localIdCoversABatchThatTheDriverSplitsForItsSize() throws Exception {
+    void writeAfterSplitForSizeIsRefused() throws SQLException {
         try (Connection connection = DriverManager.getConnection(url)) {
             String request = "SET LOCAL tidemark.request_id = 'long';" + "SELECT 1;".repeat(300) + INCREMENT;
-            executeAll(connection, request, request);
-            expectFailure("K178", () -> assertThat(sumVersions()).isOne());
+            assertThatThrownBy(() -> executeAll(connection, request)).hasFieldOrPropertyWithValue("SQLState", "25P01");
+            assertThat(sumVersions()).isZero();
         }
     }
 

@@ -18,8 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two clients of PgBouncer share a server connection. The local request id of one never names a write of the other. */
 class PooledRequestIdTest extends AtomicModeFixture {
@@ -35,6 +33,7 @@ class PooledRequestIdTest extends AtomicModeFixture {
     void connect(@TempDir Path directory) throws IOException, SQLException {
         pgBouncer = new PgBouncer(cluster.getSqlPort(1), directory);
         owner = DriverManager.getConnection(pgBouncer.getJdbcUrl() + "&prepareThreshold=0");
+        owner.setAutoCommit(false);
         other = DriverManager.getConnection(pgBouncer.getJdbcUrl() + "&prepareThreshold=0");
         requestId = "timed:" + System.currentTimeMillis() + ":" + UUID.randomUUID();
     }
@@ -46,15 +45,11 @@ class PooledRequestIdTest extends AtomicModeFixture {
         pgBouncer.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void appliesAResubmissionOnceAndTheOtherClientsWritesEachTime(boolean autoCommit) throws SQLException {
-        owner.setAutoCommit(autoCommit);
+    @Test
+    void appliesAResubmissionOnceAndTheOtherClientsWritesEachTime() throws SQLException {
         for (int attempt = 1; attempt <= 3; attempt++) {
             executeWithId(UPDATE);
-            if (!autoCommit) {
-                owner.commit();
-            }
+            owner.commit();
             executeAll(other, UPDATE);
             assertThat(readVersion()).isEqualTo(1 + attempt);
         }
@@ -62,13 +57,16 @@ class PooledRequestIdTest extends AtomicModeFixture {
     }
 
     @Test
-    void endsTheIdWithAPipelineThatDoesNotWrite() throws SQLException {
-        executeWithId("SELECT 1 FROM shipments");
+    void disconnectsOnlyTheClientThatSetsAnIdOutsideBegin() throws SQLException {
+        owner.setAutoCommit(true);
+        assertThatThrownBy(() -> executeWithId(UPDATE)).hasFieldOrPropertyWithValue("SQLState", "25P01");
+        assertThat(owner.isValid(10)).isFalse();
         assertIdIsUnused();
     }
 
     @Test
     void sessionOutcomesOfAServerConnectionAreUnknown() throws SQLException {
+        owner.setAutoCommit(true);
         String sessionId =
                 listRows(owner, "SHOW tidemark.session_id").getFirst().getFirst();
         String lookUp = "SELECT status FROM tidemark.session_outcomes('" + sessionId + "')";
@@ -83,6 +81,7 @@ class PooledRequestIdTest extends AtomicModeFixture {
 
     @Test
     void administratorTerminatesAServerConnection() throws SQLException {
+        owner.setAutoCommit(true);
         String sessionId =
                 listRows(owner, "SHOW tidemark.session_id").getFirst().getFirst();
         assertThat(listRows(administrator, "SELECT * FROM tidemark.terminate_session('" + sessionId + "')"))
@@ -92,12 +91,12 @@ class PooledRequestIdTest extends AtomicModeFixture {
     @Test
     void endsTheIdWithAFailure() throws SQLException {
         assertThatThrownBy(() -> executeWithId("UPDATE shipments SET dock = 0")).hasMessageContaining("dock_check");
+        owner.commit();
         assertIdIsUnused();
     }
 
     @Test
     void endsTheIdWithARollback() throws SQLException {
-        owner.setAutoCommit(false);
         executeWithId(UPDATE);
         owner.rollback();
         assertIdIsUnused();
@@ -105,7 +104,6 @@ class PooledRequestIdTest extends AtomicModeFixture {
 
     @Test
     void endsTheIdWithATransactionThatDoesNotWrite() throws SQLException {
-        owner.setAutoCommit(false);
         executeWithId("SELECT 1 FROM shipments");
         owner.commit();
         assertIdIsUnused();

@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.clients;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -36,6 +34,8 @@ import org.postgresql.copy.CopyManager;
 class SplitRequestTest extends AtomicModeFixture {
     private static final String INSERT = "INSERT INTO arrivals (dock) VALUES (1)";
     private static final String PARAMETERIZED_INSERT = "INSERT INTO arrivals (dock) VALUES (?)";
+
+    private static final String RESET_ID = "RESET tidemark.request_id";
 
     private String requestId;
 
@@ -59,6 +59,7 @@ class SplitRequestTest extends AtomicModeFixture {
                     PreparedStatement insert = prepareInsert(connection, null)) {
                 executeAll(connection, formatSetId("SESSION"));
                 executeBatch(insert, 255);
+                executeAll(connection, RESET_ID);
                 barrier.await(1, TimeUnit.MINUTES);
                 executeBatch(insert, 2);
             }
@@ -77,56 +78,36 @@ class SplitRequestTest extends AtomicModeFixture {
     }
 
     @Test
-    void batchesAfterRequestWithGeneratedKeysAreSessionOutcomes() throws SQLException {
+    void batchesAfterEndedRequestAreSessionOutcomes() throws SQLException {
         try (Connection connection = DriverManager.getConnection(url);
                 PreparedStatement insert = prepareInsert(connection, "note")) {
             executeAll(connection, formatSetId("SESSION"));
-            executeBatch(insert, 2);
-            String countOutcomes = "SELECT count(*) FROM tidemark.session_outcomes('"
-                    + connection.unwrap(PGConnection.class).getParameterStatus("tidemark.session_id") + "')";
-            long outcomeCount = readLong(connection, countOutcomes);
-            requestId += "-second";
-            executeAll(connection, formatSetId("SESSION"));
-            for (int index = 0; index < 4; index++) {
+            executeBatch(insert, 1);
+            assertThat(countRowsUnderId()).isOne();
+            executeAll(connection, RESET_ID);
+            for (int index = 0; index < 3; index++) {
                 executeBatch(insert, 2);
             }
-            // Each of the two requests adds outcomeCount, and the three batches without an id add one for each row.
-            assertThat(readLong(connection, countOutcomes)).isEqualTo(2 * outcomeCount + 6);
+            String sessionId = connection.unwrap(PGConnection.class).getParameterStatus("tidemark.session_id");
+            assertThat(readLong(
+                            connection, "SELECT sum(row_count) FROM tidemark.session_outcomes('" + sessionId + "')"))
+                    .isEqualTo(6);
         }
+        assertThat(countRows()).isEqualTo(7);
     }
 
+    /** The driver does not split these batches, but the server cannot know that. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void outcomeLookupDoesNotFenceNextCall(boolean isBatchNext) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = prepareInsert(connection, "note")) {
-            executeAll(connection, formatSetId("SESSION"));
-            executeBatch(insert, 2);
-            assertThat(countRowsUnderId()).isPositive();
-            if (isBatchNext) {
-                executeBatch(insert, 2);
-            } else {
-                insert.setLong(1, 1);
-                insert.executeUpdate();
-            }
-        }
-        assertThat(countRows()).isEqualTo(isBatchNext ? 4 : 3);
-    }
-
-    /** Each batch is one row short of a split, or is followed by a call that differs from its continuation. */
-    @ParameterizedTest
-    @CsvSource({"254, , true", "247, id, true", "18, code, true", "255, , false", "1, note, false"})
-    void writeAfterCompleteBatchHasNoId(int rowCount, String keyColumn, boolean isBatchNext) throws SQLException {
+    @CsvSource({"254, ", "247, id", "18, code", "255, ", "1, note"})
+    void writeAfterCompleteBatchRunsOnlyAfterReset(int rowCount, String keyColumn) throws SQLException {
         try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
                 PreparedStatement insert = prepareInsert(connection, keyColumn)) {
             for (int submission = 0; submission < 2; submission++) {
                 executeAll(connection, formatSetId("SESSION"));
                 executeBatch(insert, rowCount);
-                if (isBatchNext) {
-                    executeBatch(insert, 1);
-                } else {
-                    insert.executeUpdate();
-                }
+                assertFailure(() -> executeBatch(insert, 1), "25P01");
+                executeAll(connection, RESET_ID);
+                executeBatch(insert, 1);
             }
         }
         assertThat(countRows()).isEqualTo(rowCount + 2);
@@ -134,7 +115,7 @@ class SplitRequestTest extends AtomicModeFixture {
     }
 
     @Test
-    void unrelatedWriteMayFollowFailedRequest() throws SQLException {
+    void resetEndsFailedRequest() throws SQLException {
         String write = "INSERT INTO arrivals (arrived_at) VALUES (?) RETURNING note";
         try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
                 PreparedStatement request =
@@ -143,47 +124,56 @@ class SplitRequestTest extends AtomicModeFixture {
             request.execute();
             assertFailure(request::execute, "25P01");
             requestId += "-copy";
-            executeAll(connection, INSERT, formatSetId("SESSION"));
+            executeAll(connection, RESET_ID, INSERT, formatSetId("SESSION"));
             CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
             assertFailure(
                     () -> copies.copyIn(
                             "COPY arrivals (dock) FROM STDIN", new StringReader("invalid\n".repeat(1_000_000))),
                     "22P02");
-            executeAll(connection, INSERT);
+            assertFailure(() -> executeAll(connection, INSERT), "25P01");
+            executeAll(connection, RESET_ID, INSERT);
         }
         assertThat(countRows()).isEqualTo(3);
     }
 
+    /** The driver sends Sync after 255 statements. */
     @Test
-    void requestOf255StatementsIsReplayedBehindPgBouncer(@TempDir Path directory) throws Exception {
-        try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(1), directory);
-                Connection connection = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
-            executeTextBatch(connection, 254);
-            executeTextBatch(connection, 254);
+    void restOfSplitBatchIsRefusedInEachSubmission() throws SQLException {
+        for (int submission = 0; submission < 2; submission++) {
+            try (Connection connection = DriverManager.getConnection(url)) {
+                assertFailure(() -> executeTextBatch(connection, 300), "25P01");
+            }
         }
-        assertThat(countRows()).isEqualTo(254);
+        assertThat(countRows()).isEqualTo(countRowsUnderId()).isEqualTo(254);
     }
 
     @Test
-    void idCoversSplitBatchBehindPgBouncer(@TempDir Path directory) throws Exception {
-        try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(1), directory);
-                Connection connection = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
-            executeTextBatch(connection, 300);
+    void batchBehindPgBouncerNeedsBlock(@TempDir Path directory) throws Exception {
+        try (PgBouncer pool = new PgBouncer(cluster.getSqlPort(1), directory)) {
+            try (Connection connection = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
+                assertThatThrownBy(() -> executeTextBatch(connection, 300)).isInstanceOf(SQLException.class);
+            }
+            assertThat(countRows()).isZero();
+            try (Connection connection = DriverManager.getConnection(pool.getJdbcUrl() + "&prepareThreshold=0")) {
+                connection.setAutoCommit(false);
+                for (int submission = 0; submission < 2; submission++) {
+                    executeTextBatch(connection, 300);
+                    connection.commit();
+                }
+            }
         }
-        long rowCount = countRowsUnderId();
-        expectFailure("K178", () -> assertThat(rowCount).isEqualTo(300));
+        assertThat(countRows()).isEqualTo(countRowsUnderId()).isEqualTo(300);
     }
 
     @ParameterizedTest
     @CsvSource({"note, extended", ", simple"})
-    void idCoversBatchThatIsSplitAfterEachRow(String keyColumn, String queryMode) throws Exception {
+    void batchThatIsSplitAfterEachRowIsRefused(String keyColumn, String queryMode) throws Exception {
         try (Connection connection = DriverManager.getConnection(url + "&preferQueryMode=" + queryMode);
                 PreparedStatement insert = prepareInsert(connection, keyColumn)) {
             executeAll(connection, formatSetId("SESSION"));
-            executeBatch(insert, 3);
+            assertFailure(() -> executeBatch(insert, 3), "25P01");
         }
-        long rowCount = countRowsUnderId();
-        expectFailure("K178", () -> assertThat(rowCount).isEqualTo(3));
+        assertThat(countRows()).isEqualTo(countRowsUnderId()).isOne();
     }
 
     @Test
@@ -193,8 +183,7 @@ class SplitRequestTest extends AtomicModeFixture {
                         + DelayedInsertSocketFactory.class.getName())) {
             assertFailure(() -> executeTextBatch(connection, 1), "25P01");
         }
-        long rowCount = countRows();
-        expectFailure("K178", () -> assertThat(rowCount).isZero());
+        assertThat(countRows()).isZero();
     }
 
     /** The driver describes the query for its timestamp parameter, and from then on sends Sync around it. */
@@ -207,7 +196,7 @@ class SplitRequestTest extends AtomicModeFixture {
             request.setInt(2, 1);
             request.execute();
             request.setLong(2, 1);
-            expectFailure("K178", () -> assertFailure(request::execute, "25P01"));
+            assertFailure(request::execute, "25P01");
         }
     }
 

@@ -59,14 +59,14 @@ class OutcomeRetentionTest {
     private static void verifyPurge(TestCluster cluster, WireClient client) {
         submit(client, "pipeline", INCREMENT + ";" + INCREMENT);
         submit(client, "many", (INCREMENT + ";").repeat(2_500));
-        submit(client, "shipment/65", INCREMENT);
+        submit(client, "shipment", (INCREMENT + ";").repeat(65));
         long lastPurgedTimestamp = client.getCommitTimestamp();
         String time = client.queryRow("SELECT now()");
         String purgeTimestamp =
                 client.queryRow("SELECT (extract(epoch FROM timestamptz '" + time + "') * 1000000)::bigint");
         submit(client, "recent", INCREMENT);
         String purge = "SELECT retained_since FROM tidemark.purge_outcomes('" + time + "')";
-        client.runQuery("CREATE USER billing READ WRITE");
+        client.runQuery("RESET tidemark.request_id; CREATE USER billing READ WRITE");
         try (WireClient writer = WireClient.connect(cluster.getSqlPort(1), "user", "billing")) {
             assertThat(writer.runQuery(purge)).endsWith("E(42501) Z(I)");
         }
@@ -87,19 +87,20 @@ class OutcomeRetentionTest {
                         .isGreaterThan(lastPurgedTimestamp);
                 for (String sql :
                         List.of(INCREMENT, "INSERT INTO counters VALUES (1); SELECT 1", "DROP TABLE counters")) {
-                    assertThat(submit(client, purged, sql)).as(purged).endsWith("E(TM003) Z(I)");
+                    assertThat(submit(client, purged, sql))
+                            .as(purged)
+                            .endsWith(purged.contains("/") ? "E(22023) Z(I)" : "E(TM003) Z(I)");
                 }
             }
             assertThat(lookUp(client, "unused" + purgeCount)).isEqualTo("not_committed");
         }
-        assertThat(submit(client, "new", INCREMENT + " RETURNING total")).contains("D(2508)");
+        assertThat(submit(client, "new", INCREMENT + " RETURNING total")).contains("D(2572)");
 
         // These ids are unused, but each is in a block of 64 numbers whose first id is purged.
-        assertThat(lookUp(client, "shipment/66")).isEqualTo("not_committed");
-        for (String unused : List.of("shipment/67", "shipment/128", "many/2501")) {
-            assertThat(submit(client, unused, INCREMENT)).as(unused).endsWith("C(UPDATE 1) Z(I)");
+        for (String unused : List.of("shipment/66", "shipment/128", "many/2501")) {
+            assertThat(lookUp(client, unused)).as(unused).isEqualTo("not_committed");
         }
-        assertThat(submit(client, "shipment/65", INCREMENT)).endsWith("E(TM003) Z(I)");
+        assertThat(lookUp(client, "shipment/65")).isEqualTo("unknown");
     }
 
     private static String submit(WireClient client, String requestId, String sql) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
+    static final String END_REQUEST = "RESET tidemark.request_id";
     private static final String HIRE = "INSERT INTO drivers VALUES ('Ada', 'SECRET-licence', 0) RETURNING licence";
     private static final String SHIFT = "UPDATE drivers SET shift = shift + 1";
 
@@ -37,10 +38,12 @@ class BackupTest {
                     "CREATE TABLE drivers (name text, licence text DEFAULT 'SECRET-default', shift int)",
                     formatRequest("hire", HIRE),
                     formatRequest(timedId, HIRE),
+                    END_REQUEST,
                     "ALTER TABLE drivers ADD COLUMN phone text DEFAULT 'SECRET-phone'",
                     "ALTER TABLE drivers DROP COLUMN licence, DROP COLUMN phone",
                     formatRequest("shift", SHIFT),
-                    formatRequest(timedId + "shift", SHIFT));
+                    formatRequest(timedId + "shift", SHIFT),
+                    END_REQUEST);
             assertThat(lookUpStatus(connection, "fenced")).isEqualTo("not_committed");
             connection
                     .createStatement()
@@ -88,7 +91,8 @@ class BackupTest {
         assertRefusal(connection, formatRequest(timedId + "late", SHIFT), "TM003");
         assertThat(lookUpStatus(connection, timedId)).isEqualTo("committed");
         assertThat(lookUpStatus(connection, timedId + "late")).isEqualTo("unknown");
-        Queries.executeAll(connection, formatRequest("timed:" + System.currentTimeMillis() + ":new", SHIFT));
+        Queries.executeAll(
+                connection, formatRequest("timed:" + System.currentTimeMillis() + ":new", SHIFT), END_REQUEST);
         assertThat(SampleDatabase.queryText(connection, "SELECT * FROM drivers"))
                 .isEqualTo("Ada 3, Ada 3");
     }

@@ -5,6 +5,7 @@ import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static dev.tidemark.systemtests.fixture.SecureNodes.assertInitialPasswordIsRefused;
 import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
 import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
+import static dev.tidemark.systemtests.operations.BackupTest.END_REQUEST;
 import static dev.tidemark.systemtests.operations.BackupTest.assertRefusal;
 import static dev.tidemark.systemtests.operations.BackupTest.formatRequest;
 import static dev.tidemark.systemtests.operations.BackupTest.lookUpStatus;
@@ -45,7 +46,11 @@ class EarlierBackupTest {
                 assertThat(lookUpStatus(connection, "payment")).isEqualTo("unknown");
                 assertThat(readLong(connection, "SELECT count(*) FROM payments"))
                         .isOne();
-                executeAll(connection, PAYMENT, formatRequest("timed:" + System.currentTimeMillis() + ":a", PAYMENT));
+                executeAll(
+                        connection,
+                        formatRequest("timed:" + System.currentTimeMillis() + ":a", PAYMENT),
+                        END_REQUEST,
+                        PAYMENT);
                 assertThat(readLong(connection, "SELECT count(*) FROM payments"))
                         .isEqualTo(3);
                 // Its CHECK reads a group that a repetition can skip.
@@ -82,6 +87,26 @@ class EarlierBackupTest {
                 assertThat(lookUpStatus(connection, "new")).isEqualTo("committed");
             }
             assertThat(readLong(connection, "SELECT count(*) FROM payments")).isEqualTo(2);
+        }
+    }
+
+    /** The backup has an increment under the id {@code order/2}, and nothing under {@code order}. */
+    @Test
+    void separateRequestWithNumberedIdIsNoPartOfALaterOne() throws Exception {
+        String increment = "UPDATE counters SET total = total + 1;";
+        try (TestCluster target = TestCluster.start(1);
+                Connection connection = target.connect()) {
+            restoreBackup("numbered-ids-0.4.0", target);
+            executeAll(connection, formatRequest("order", increment));
+
+            for (String rest : List.of(increment, "SHOW ALL;" + increment, "BEGIN; TRUNCATE counters; SELECT 1")) {
+                assertRefusal(connection, formatRequest("order", increment + rest), "TM002");
+                executeAll(connection, "ROLLBACK");
+            }
+            assertThat(readLong(connection, "SELECT transaction_count FROM tidemark.outcome('order')"))
+                    .isOne();
+            assertThat(lookUpStatus(connection, "order/2")).isEqualTo("committed");
+            assertThat(readLong(connection, "SELECT total FROM counters")).isEqualTo(2);
         }
     }
 

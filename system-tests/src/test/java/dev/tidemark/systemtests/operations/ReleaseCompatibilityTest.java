@@ -108,7 +108,11 @@ class ReleaseCompatibilityTest {
                     .isEqualTo("Rome");
             assertThat(resubmitRoute(connection, "changed_routes", "changed_routes", "*"))
                     .isEqualTo("TM001");
-            executeAll(connection, "DROP TABLE routes", "CREATE TABLE routes (id int, target text, origin text)");
+            executeAll(
+                    connection,
+                    BackupTest.END_REQUEST,
+                    "DROP TABLE routes",
+                    "CREATE TABLE routes (id int, target text, origin text)");
             assertThat(resubmitRoute(connection, "routes", "routes", "*")).isEqualTo("TM001");
 
             String result = resubmitRoute(connection, "early_routes", "early_routes", "*");

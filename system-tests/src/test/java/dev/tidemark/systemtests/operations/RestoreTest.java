@@ -71,8 +71,10 @@ class RestoreTest {
                     "DROP TABLE barcodes",
                     "CREATE TABLE payments (amount int)",
                     formatPayment("committed"),
+                    BackupTest.END_REQUEST,
                     "CREATE TABLE legs (id int)",
                     "SET LOCAL tidemark.request_id = 'route'; INSERT INTO legs VALUES (1); UPDATE legs SET id = id + 1",
+                    BackupTest.END_REQUEST,
                     "ALTER USER tidemark SET tidemark.pipeline_mode = 'atomic'",
                     "CREATE USER operator ADMINISTRATOR",
                     "ALTER USER tidemark READ WRITE");

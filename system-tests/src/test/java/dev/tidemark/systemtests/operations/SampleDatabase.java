@@ -35,7 +35,8 @@ final class SampleDatabase {
             "CREATE MATERIALIZED VIEW indexed_trucks AS SELECT t.id, name FROM trucks t JOIN depots d ON d.id = t.depot_id",
             "CREATE MATERIALIZED VIEW stored_trucks WITH (result_table) AS SELECT t.id, name FROM trucks t JOIN depots d ON d.id = t.depot_id",
             "CREATE VIEW local_trucks AS SELECT plate, rank() OVER (ORDER BY id DESC) FROM trucks WHERE plate LIKE 'AB%'",
-            "SET tidemark.request_id = 'move'; UPDATE trucks SET depot_id = 3 - depot_id; UPDATE trucks SET depot_id = 1 WHERE id = 1000");
+            "SET tidemark.request_id = 'move'; UPDATE trucks SET depot_id = 3 - depot_id; UPDATE trucks SET depot_id = 1 WHERE id = 1000;"
+                    + " RESET tidemark.request_id");
 
     private SampleDatabase() {}
 

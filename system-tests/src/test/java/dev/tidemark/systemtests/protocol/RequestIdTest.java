@@ -78,15 +78,20 @@ class RequestIdTest extends ProtocolFixture {
         for (String batch : List.of("UPDATE t SET door = 1", "UPDAT t", "SELECT 1 / 0", "BEGIN; SELECT 1; ROLLBACK")) {
             client.runQuery("SET tidemark.request_id = '" + id + "'");
             client.runQuery(batch);
-            assertThat(client.runQuery(INCREMENT)).isEqualTo("C(UPDATE 1) Z(I)");
+            incrementAfterReset();
         }
         assertThat(submit("SELECT 1")).endsWith("C(SELECT 1) Z(I)");
-        client.runQuery(INCREMENT);
+        incrementAfterReset();
         assertThat(submit()).isEqualTo(SET + "E(25P01) Z(I)");
-        client.runQuery(INCREMENT);
+        incrementAfterReset();
 
         assertThat(lookUp()).isEqualTo("not_committed,0,{}");
         assertThat(readTable()).isEqualTo("0=6");
+    }
+
+    private void incrementAfterReset() {
+        assertThat(client.runQuery(INCREMENT)).isEqualTo("E(25P01) Z(I)");
+        assertThat(client.runQuery("RESET tidemark.request_id;" + INCREMENT)).isEqualTo("C(RESET) C(UPDATE 1) Z(I)");
     }
 
     @ParameterizedTest
@@ -351,7 +356,7 @@ class RequestIdTest extends ProtocolFixture {
         submit("INSERT INTO docks VALUES (4, NULL) RETURNING opened");
 
         for (String ddl : List.of("ALTER TABLE docks DROP COLUMN opened", "DROP TABLE docks")) {
-            client.runQuery(ddl);
+            client.runQuery("RESET tidemark.request_id;" + ddl);
             resetTable();
             assertThat(runRequests(requestId, requests)).as(ddl).isEqualTo(firstResults);
             id = requestId + "parsed";

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.tidemark.gateway.WireClient;
-import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -172,21 +171,17 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
-    void refusesOtherWriteUnderNumberedId() {
-        String setNumberedId = "SET LOCAL tidemark.request_id = '" + id + "/%d'";
+    void numberedIdCanBeLookedUpButNotAssigned() {
         client.runPipeline(setId, INCREMENT, INCREMENT);
-        assertThat(client.runPipeline(setNumberedId.formatted(2), UPDATE_ALL)).endsWith("E(TM002) Z(I)");
-        client.runPipeline(setNumberedId.formatted(3), UPDATE_ALL);
-        assertThat(client.runPipeline(setId, INCREMENT, INCREMENT, INCREMENT)).endsWith("E(TM002) Z(I)");
-        assertThat(readTable()).isEqualTo("0=3");
-    }
-
-    @Test
-    void lookUpOmitsSeparateRequestWithNumberedId() throws Exception {
-        client.runPipeline(setId, INCREMENT);
-        observer.runPipeline("SET LOCAL tidemark.request_id = '" + id + "/2'", formatInsert(1));
-        String transactionCount = client.queryRow("SELECT transaction_count FROM tidemark.outcome('" + id + "')");
-        ExpectedFailure.expectFailure("K172", () -> assertThat(transactionCount).isEqualTo("1"));
+        for (String numberedId : List.of(id + "/2", id + "/3")) {
+            assertThat(observer.runPipeline("SET LOCAL tidemark.request_id = '" + numberedId + "'", INCREMENT))
+                    .isEqualTo("E(22023) Z(I)");
+        }
+        assertThat(client.queryRow("SELECT status FROM tidemark.outcome('" + id + "/2')"))
+                .isEqualTo("committed");
+        assertThat(client.queryRow("SELECT transaction_count FROM tidemark.outcome('" + id + "')"))
+                .isEqualTo("2");
+        assertThat(readTable()).isEqualTo("0=2");
     }
 
     /** The first argument of each format inserts a row, and the second updates all rows. */
@@ -379,7 +374,7 @@ class ResubmissionTest extends ProtocolFixture {
         String otherId = "SET LOCAL tidemark.request_id = 'other-" + id + "'";
         client.runPipeline(setId, formatInsert(1), insert + "*");
         client.runPipeline(otherId, insert + "target");
-        client.runQuery("ALTER TABLE routes DROP COLUMN origin, ADD COLUMN driver text");
+        client.runQuery("RESET tidemark.request_id; ALTER TABLE routes DROP COLUMN origin, ADD COLUMN driver text");
 
         assertThat(client.runPipeline(otherId, insert + "target")).isEqualTo("C(SET) D(Rome) C(INSERT 0 1) Z(I)");
         assertThat(client.runPipeline(setId, formatInsert(1), insert + "*"))

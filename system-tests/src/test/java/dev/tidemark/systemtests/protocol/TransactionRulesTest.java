@@ -298,7 +298,7 @@ class TransactionRulesTest extends ProtocolFixture {
                 .isEqualTo("not_committed");
         assertThat(client.runPipeline(pipeline.toArray(String[]::new))).isEqualTo(first);
         assertThat(client.runPipeline("SET tidemark.request_id = 'long/7'", INCREMENT + " RETURNING v"))
-                .contains("D(7)");
+                .isEqualTo("E(22023) Z(I)");
         assertThat(readTable()).isEqualTo("0=130");
     }
 

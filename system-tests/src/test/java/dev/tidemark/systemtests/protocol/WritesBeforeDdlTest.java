@@ -89,6 +89,7 @@ class WritesBeforeDdlTest extends ProtocolFixture {
                                 "SET LOCAL tidemark.request_id = '" + id + "'", formatLoad(rowCount), ddl))
                         .doesNotContain("E(");
                 assertThat(observer.queryRow(countQuery)).isEqualTo(Integer.toString(rowCount));
+                session.runQuery("RESET tidemark.request_id");
             }
             assertThat(observer.queryRow("SELECT transaction_count, row_count FROM tidemark.outcome('" + id + "')"))
                     .isEqualTo("2," + rowCount);

@@ -29,6 +29,7 @@ public final class ClientSession implements AutoCloseable {
     private final int initialHostIndex;
     private int hostIndex;
     private @Nullable Connection connection;
+    private boolean isRequestOpen;
 
     /** Receives the rows of a streamed query. */
     public interface RowConsumer {
@@ -102,6 +103,19 @@ public final class ClientSession implements AutoCloseable {
                     notices.add(String.valueOf(notice.getMessage()));
                 }
             }
+        }
+    }
+
+    /** Records that the next statement sets a request id outside BEGIN, after which the server refuses writes without one. */
+    public void markRequestOpen() {
+        isRequestOpen = true;
+    }
+
+    /** Lets writes without a request id run. It takes a round trip only if a write with one has preceded. */
+    public void endRequest() throws SQLException {
+        if (isRequestOpen) {
+            execute(Sql.of("RESET tidemark.request_id"));
+            isRequestOpen = false;
         }
     }
 

@@ -53,7 +53,7 @@ public final class RetryingClient implements AutoCloseable {
         }
     }
 
-    /** Runs a query or another idempotent statement. */
+    /** Runs a query. */
     public ClientResult read(Sql query) throws SQLException {
         return callWithRetries(current -> current.execute(query).getLast());
     }
@@ -61,6 +61,7 @@ public final class RetryingClient implements AutoCloseable {
     /** Sends the same text to either server. It retries only a single transaction that is known to have failed. */
     public List<ClientResult> sendWithoutRequestId(Sql request, boolean isOneTransaction) throws SQLException {
         return callWithRetries(current -> {
+            current.endRequest();
             try {
                 return current.execute(request);
             } catch (SQLException e) {
@@ -91,7 +92,10 @@ public final class RetryingClient implements AutoCloseable {
     /** Runs DDL statements, each as its own transaction. */
     public void executeAll(List<String> statements) throws SQLException {
         for (String statement : statements) {
-            read(Sql.of(statement));
+            callWithRetries(current -> {
+                current.endRequest();
+                return current.execute(Sql.of(statement));
+            });
         }
     }
 
@@ -140,6 +144,9 @@ public final class RetryingClient implements AutoCloseable {
         while (true) {
             callWithRetries(ClientSession::connectToAnyHost);
             String requestId = requestIds.createId();
+            if (dialect == Dialect.TIDEMARK) {
+                session.markRequestOpen();
+            }
             try {
                 results.addAll(attempt.send(requestId, results.size()));
                 return new WriteResult(transactionCount, results, null);

@@ -1,0 +1,185 @@
+package dev.tidemark.gateway.settings;
+
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which writes of a session its request id names, and which writes may run without one. For the session's thread only.
+ *
+ * <p>Only BEGIN and COMMIT delimit a request reliably, because drivers send Sync where they choose. So an id that applies
+ * outside a block <em>opens a request</em>, which only the client can end. Until it does, a write without an id may be the rest
+ * of that request, and is refused. Behind a pooler the rest may reach another session, so opening a request ends the session.
+ */
+public final class RequestScope {
+    private static final SqlError WRITE_WITHOUT_ID = SqlError.of(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "this write has not run, because it has no request id and may belong to the last request that set"
+                            + " tidemark.request_id outside BEGIN; what that request has committed stays committed under its id")
+            .withHint("If the driver has split the request, send it between BEGIN and COMMIT. If this write is"
+                    + " unrelated, give it an id, or first send RESET tidemark.request_id.");
+    private static final SqlError REQUEST_BEHIND_POOLER = SqlError.of(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "tidemark.request_id cannot apply outside a transaction block, because this connection appears to"
+                            + " be shared by a pooler")
+            .withHint("Send BEGIN, SET LOCAL tidemark.request_id, the writes and COMMIT. For UPDATE and DELETE, add"
+                    + " SET LOCAL tidemark.pipeline_mode = 'atomic'.");
+    private static final SqlError UNUSED_LOCAL_ID = SqlError.of(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "a local tidemark.request_id ends with its pipeline, and no statement follows it there")
+            .withHint("Set it after BEGIN, or send it in the same pipeline as the writes.");
+
+    private final boolean isPooled;
+    private @Nullable RequestId id;
+    private long assignmentNumber;
+
+    /** No rollback clears it. */
+    private boolean isRequestOpen;
+
+    /** The text of the first statement that the current pipeline has bound under {@link #id}. */
+    private @Nullable String firstText;
+
+    /** Present while {@link #id} is valid only for a driver's repetition of the pipeline that started with this text. */
+    private @Nullable String repeatedText;
+
+    /** What a statement means to the request id. */
+    public enum StatementRole {
+        /** A change of settings, or COMMIT. */
+        ASSIGNMENT,
+        /** Any other statement that reads no table. */
+        COMMAND,
+        QUERY,
+        /** A write or DDL. */
+        WRITE
+    }
+
+    /** The scope at a savepoint. */
+    record Snapshot(@Nullable RequestId id, boolean isRequestOpen) {}
+
+    RequestScope(boolean isPooled) {
+        this.isPooled = isPooled;
+    }
+
+    /** Returns the current id, or an empty string. */
+    String getText() {
+        return id == null ? "" : id.getText();
+    }
+
+    /** Returns the client's name for the transaction that commits after {@code index} others have, or null if it gave none. */
+    TransactionId.@Nullable Request peekId(int index) {
+        return id == null ? null : id.getId(index);
+    }
+
+    long getAssignmentNumber() {
+        return assignmentNumber;
+    }
+
+    boolean hasCommitted() {
+        return id != null && id.hasCommitted();
+    }
+
+    /** An empty {@code text} ends the open request. */
+    void assignId(String text, boolean local, TransactionPosition position) {
+        if (!text.isEmpty() && !position.isInBlock()) {
+            openRequest();
+        }
+        if (!position.hasUncommittedWrite()) {
+            id = text.isEmpty() ? null : new RequestId(text, local, position.isInBlock());
+            assignmentNumber++;
+            firstText = null;
+            repeatedText = null;
+        } else if (!text.equals(getText())) {
+            throw SqlError.of(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "tidemark.request_id cannot change between the first write of a transaction and its end")
+                    .withHint("Set it before the first write, and end one request with COMMIT or Sync before the next.")
+                    .toException();
+        }
+        isRequestOpen &= !text.isEmpty();
+    }
+
+    /** Makes every write need an id until the client ends the request. Call it also for an assignment that failed outside a block. */
+    public void openRequest() {
+        if (isPooled) {
+            throw new ConnectionClosedException(REQUEST_BEHIND_POOLER);
+        }
+        isRequestOpen = true;
+    }
+
+    /** Records that the client is about to run the statement with {@code text}. */
+    public void bindStatement(String text) {
+        if (id != null && firstText == null) {
+            firstText = text;
+        }
+        if (text.equals(repeatedText)) {
+            repeatedText = null;
+        }
+    }
+
+    /** Throws 25P01 for a write that would run without an id although a request is open. */
+    public void beginStatement(StatementRole role) {
+        if (role == StatementRole.WRITE && repeatedText != null) {
+            id = null;
+        }
+        if (id != null) {
+            id.beginStatement(role);
+        } else if (role == StatementRole.WRITE && isRequestOpen) {
+            throw WRITE_WITHOUT_ID.toException();
+        }
+    }
+
+    void countCommit() {
+        if (id != null) {
+            id.countCommit();
+        }
+    }
+
+    /** Ends the id as an unchained COMMIT of a block, or an unchained ROLLBACK, requires. */
+    public void endChain(boolean isCommitted) {
+        if (id == null || !id.endChain(isCommitted)) {
+            id = null;
+        } else {
+            openRequest();
+        }
+    }
+
+    /**
+     * Ends the id of a pipeline that has failed outside a block. That can happen before any of its writes is even parsed, and
+     * the id must not name the next, unrelated write.
+     *
+     * @param mayBeRepeated whether drivers answer the error by sending the pipeline again without telling their caller
+     */
+    public void failPipeline(boolean mayBeRepeated) {
+        if (mayBeRepeated && id != null && firstText != null && id.restartPipeline()) {
+            repeatedText = firstText;
+        } else {
+            id = null;
+        }
+    }
+
+    /** Fails a pipeline outside a block that ends by setting a local id, which can name nothing. */
+    public void checkLocalIdUsed() {
+        if (id != null && id.isUnused()) {
+            throw UNUSED_LOCAL_ID.toException();
+        }
+    }
+
+    void endPipeline(boolean isInBlock) {
+        if (id != null && !id.endPipeline(isInBlock)) {
+            id = null;
+        }
+        firstText = null;
+    }
+
+    Snapshot takeSnapshot() {
+        return new Snapshot(id, isRequestOpen);
+    }
+
+    /** An id that returns although RESET had ended it reopens its request. */
+    void restoreSnapshot(Snapshot snapshot) {
+        id = snapshot.id();
+        isRequestOpen |= id != null && snapshot.isRequestOpen();
+    }
+}
