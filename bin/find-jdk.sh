@@ -1,12 +1,12 @@
 # shellcheck shell=bash
-# Sourced by the other scripts. Exports JAVA_HOME as a JDK 25, or exits and says how to get one.
-# No other release is accepted, because VirtualThreads calls a private constructor of this one.
+# Sourced by the other scripts. Exports JAVA_HOME as a JDK 25.0.3 or a later 25.x, or exits and says how to get one.
+# JdkCheck has the reasons, and repeats the check for a node that is started without these scripts.
 
 is_suitable_jdk() {
-  local version
+  local feature interim update
   [[ -x $1/bin/java && -r $1/release ]] || return 1
-  version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
-  ((${version:-0} == 25))
+  IFS=. read -r feature interim update _ < <(sed -n 's/^JAVA_VERSION="\([0-9.]*\).*/\1/p' "$1/release")
+  ((${feature:-0} == 25 && (${interim:-0} > 0 || ${update:-0} >= 3)))
 }
 
 find_jdk() {
@@ -19,7 +19,7 @@ find_jdk() {
       return
     fi
   done
-  echo "tidemark: no JDK 25 was found. Install one, for example from" \
+  echo "tidemark: no JDK 25 of version 25.0.3 or later was found. Install one, for example from" \
     "https://adoptium.net/temurin/releases/?version=25, and set JAVA_HOME to its directory." >&2
   return 1
 }

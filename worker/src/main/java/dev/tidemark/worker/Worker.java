@@ -258,6 +258,12 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     }
 
     private void registerGauges(MeterRegistry meters) {
+        registerSumGauge(
+                meters,
+                "tidemark.worker.stale.commits",
+                replica -> replica.listStaleCommits().stream()
+                        .filter(commit -> !commit.isTableDropped())
+                        .count());
         registerSumGauge(meters, "tidemark.worker.memtable.bytes", PartitionReplica::getMemtableBytes);
         registerSumGauge(
                 meters,

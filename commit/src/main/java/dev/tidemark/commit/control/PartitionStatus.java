@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,7 +12,12 @@ import java.util.concurrent.TimeUnit;
  * @param topologyVersion the version of the topology that the worker had acted on, so that only a later one deletes the replica
  */
 public record PartitionStatus(
-        int partition, State state, long appliedTimestamp, long durableTimestamp, long topologyVersion) {
+        int partition,
+        State state,
+        long appliedTimestamp,
+        long durableTimestamp,
+        long topologyVersion,
+        List<StaleCommit> staleCommits) {
     /** A replica that is further behind refuses reads. */
     public static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(5);
 
@@ -24,6 +30,11 @@ public record PartitionStatus(
         SERVING
     }
 
+    public PartitionStatus(
+            int partition, State state, long appliedTimestamp, long durableTimestamp, long topologyVersion) {
+        this(partition, state, appliedTimestamp, durableTimestamp, topologyVersion, List.of());
+    }
+
     public boolean isServing() {
         return state == State.SERVING;
     }
@@ -31,7 +42,8 @@ public record PartitionStatus(
     /** Returns this status with the state that it has beside a log that ends at {@code lastTimestamp}. A worker cannot tell its own lag. */
     public PartitionStatus adjustForLag(long lastTimestamp) {
         return isServing() && lastTimestamp - appliedTimestamp > MAX_LAG_MICROS
-                ? new PartitionStatus(partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion)
+                ? new PartitionStatus(
+                        partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion, staleCommits)
                 : this;
     }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.gateway.monitor;
 
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -45,6 +47,10 @@ public final class ClusterRelations {
                 "partitions",
                 "partition_id int4, node_id int4, state text, applied_timestamp int8, durable_timestamp int8",
                 this::readPartitions);
+        relations.defineTable(
+                "stale_commits",
+                "table_name text, commit_timestamp int8, table_dropped bool, partition_id int4, node_id int4",
+                this::readStaleCommits);
         relations.defineTable(
                 "contended_keys", "table_name text, key text, conflict_count int8", this::readContendedKeys);
         relations.defineTable("users", "user_name text, role text, has_password bool", this::readUsers);
@@ -94,6 +100,25 @@ public final class ClusterRelations {
                         status.appliedTimestamp(),
                         status.durableTimestamp()))
                 .orElse(Row.of("assigned", null, null));
+    }
+
+    private List<Row> readStaleCommits(SystemRelations.Request request) {
+        List<Row> rows = new ArrayList<>();
+        fetchReport(request).nodes().forEach((nodeId, node) -> {
+            for (PartitionStatus status : node.heartbeat().partitions()) {
+                for (StaleCommit commit : status.staleCommits()) {
+                    rows.add(Row.of(
+                            commit.tableName(),
+                            commit.timestamp(),
+                            commit.isTableDropped(),
+                            (long) status.partition(),
+                            (long) nodeId));
+                }
+            }
+        });
+        // The commits may have been made after a DROP USER that this gateway has not seen.
+        request.readRole();
+        return rows;
     }
 
     private List<Row> readContendedKeys(SystemRelations.Request request) {

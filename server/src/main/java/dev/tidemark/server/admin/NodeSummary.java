@@ -21,7 +21,8 @@ public record NodeSummary(
         String host,
         @JsonProperty("rpc_port") int rpcPort,
         @JsonProperty("http_port") @Nullable Integer httpPort,
-        String detail) {
+        String detail,
+        @JsonProperty("stale_commit_tables") List<String> staleCommitTables) {
     /** Describes a local node. {@code status} is null if it did not answer. */
     static NodeSummary describeLocal(LocalNode node, NodeConfig config, @Nullable NodeStatus status) {
         Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
@@ -36,7 +37,8 @@ public record NodeSummary(
                 config.address().host(),
                 config.address().port(),
                 config.httpAddress().port(),
-                status == null ? "" : status.detail());
+                status == null ? "" : status.detail(),
+                status == null ? List.of() : status.staleCommitTables());
     }
 
     /** Describes a node that is known from the topology. {@code status} is null if it did not answer. */
@@ -47,7 +49,18 @@ public record NodeSummary(
         if (status == null || status.id() != node.id()) {
             NodeStatus.State state = roles.isEmpty() ? NodeStatus.State.REMOVED : NodeStatus.State.UNREACHABLE;
             return new NodeSummary(
-                    node.id(), null, roles, null, null, false, state, address.host(), address.port(), null, "");
+                    node.id(),
+                    null,
+                    roles,
+                    null,
+                    null,
+                    false,
+                    state,
+                    address.host(),
+                    address.port(),
+                    null,
+                    "",
+                    List.of());
         }
         return new NodeSummary(
                 node.id(),
@@ -60,7 +73,8 @@ public record NodeSummary(
                 address.host(),
                 address.port(),
                 status.httpPort(),
-                status.detail());
+                status.detail(),
+                status.staleCommitTables());
     }
 
     NodeAddress getAddress() {
@@ -77,6 +91,18 @@ public record NodeSummary(
                 node.sqlPort,
                 node.pid,
                 node.detail));
-        return table.format();
+        return table.format() + formatStaleCommitWarning(nodes);
+    }
+
+    private static String formatStaleCommitWarning(List<NodeSummary> nodes) {
+        List<String> tableNames = nodes.stream()
+                .flatMap(node -> node.staleCommitTables.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return tableNames.isEmpty()
+                ? ""
+                : "warning: a stale commit may have damaged these tables: %s; see tidemark.stale_commits%n"
+                        .formatted(String.join(", ", tableNames));
     }
 }

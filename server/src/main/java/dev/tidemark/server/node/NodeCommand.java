@@ -7,6 +7,7 @@ import dev.tidemark.core.ThreadScheduling;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.NodeSetting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.support.JdkCheck;
 import dev.tidemark.server.support.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        JdkCheck.checkVersion(Runtime.version());
         Settings settings = configFile == null ? new Settings() : Settings.load(configFile);
         for (NodeSetting setting : NodeSetting.values()) {
             String value = Objects.requireNonNull(spec)

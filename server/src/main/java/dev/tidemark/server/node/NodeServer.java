@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.memory.MemoryPool;
@@ -281,7 +282,14 @@ final class NodeServer implements AutoCloseable {
                 log != null && log.isLeading(),
                 config.sqlPort(),
                 config.httpAddress().port(),
-                config.dataDirectory().toString());
+                config.dataDirectory().toString(),
+                listPartitionStatuses().stream()
+                        .flatMap(status -> status.staleCommits().stream())
+                        .filter(commit -> !commit.isTableDropped())
+                        .map(StaleCommit::tableName)
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     private <T extends AutoCloseable> T register(T component) {

@@ -4,6 +4,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -12,6 +13,7 @@ import java.util.Set;
  *
  * @param roles as configured
  * @param detail what the node is waiting for, or empty
+ * @param staleCommitTables the existing tables in which a replica of this node has applied a stale commit
  */
 public record NodeStatus(
         int id,
@@ -22,7 +24,8 @@ public record NodeStatus(
         boolean logLeader,
         int sqlPort,
         int httpPort,
-        String dataDirectory) {
+        String dataDirectory,
+        List<String> staleCommitTables) {
     public static final Endpoint<Empty, NodeStatus> ENDPOINT =
             Endpoint.of("node.get-status", Lane.CONTROL, Empty.class, NodeStatus.class);
 

@@ -19,7 +19,8 @@ class ReusedAddressTest {
 
     @Test
     void drainedNodeDoesNotGetTheStatusOfItsSuccessor() {
-        NodeStatus status = new NodeStatus(5, SUCCESSOR.roles(), 1, NodeStatus.State.SERVING, "", false, 2, 3, "data");
+        NodeStatus status =
+                new NodeStatus(5, SUCCESSOR.roles(), 1, NodeStatus.State.SERVING, "", false, 2, 3, "data", List.of());
 
         assertThat(NodeSummary.describeRemote(DRAINED, status).state()).isEqualTo(NodeStatus.State.REMOVED);
         assertThat(NodeSummary.describeRemote(SUCCESSOR, status).state()).isEqualTo(NodeStatus.State.SERVING);

@@ -114,7 +114,10 @@ public final class CheckpointRollback {
                             manifest.horizon(),
                             keyspaces,
                             List.of(),
-                            manifest.version()));
+                            manifest.version(),
+                            manifest.staleCommits().stream()
+                                    .filter(commit -> commit.timestamp() <= timestamp)
+                                    .toList()));
         }
     }
 

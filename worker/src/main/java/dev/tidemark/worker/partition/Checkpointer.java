@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.Horizon;
@@ -96,8 +97,10 @@ final class Checkpointer {
             return;
         }
         long garbageBytes = tasks.directory().getGarbageBytes();
-        boolean isUrgent = committedStageCount > 0 || garbageBytes > MAX_GARBAGE_BYTES;
-        boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0;
+        boolean hasNewStaleCommit =
+                tables.getStaleCommitCount() > durableManifest.staleCommits().size();
+        boolean isUrgent = committedStageCount > 0 || garbageBytes > MAX_GARBAGE_BYTES || hasNewStaleCommit;
+        boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0 || hasNewStaleCommit;
         boolean isTimerDue = System.nanoTime() - lastStartNanos >= (isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos);
         if (hasChanged && (isTimerDue || isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES)) {
             start(timestamp, horizon);
@@ -134,6 +137,7 @@ final class Checkpointer {
         // Draining comes first: a run that is released afterwards may still be listed by this checkpoint.
         List<Run> garbage = tasks.directory().drainGarbage();
         Catalog catalog = tables.getCatalog();
+        List<StaleCommit> staleCommits = tables.listStaleCommits();
         int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
         tables.collectCheckpointedKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
@@ -147,7 +151,8 @@ final class Checkpointer {
                     horizon,
                     keyspaceEntries,
                     awaitStages(stageEntries),
-                    version);
+                    version,
+                    staleCommits);
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;

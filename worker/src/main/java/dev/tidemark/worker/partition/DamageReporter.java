@@ -1,54 +1,62 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.worker.table.HistoryCheck;
-import dev.tidemark.worker.table.StoredTable;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the operator, once for each table of a replica, that a committed change did not fit its rows. Any thread may use it. */
+/** Logs and retains the first {@link StaleCommit} of each table of a replica. Any thread may use it. */
 final class DamageReporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamageReporter.class);
 
     private final ReplicaTasks tasks;
-    private final Set<Integer> reportedTableIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, StaleCommit> commitsByTableId = new ConcurrentSkipListMap<>();
 
-    DamageReporter(ReplicaTasks tasks) {
+    DamageReporter(ReplicaTasks tasks, List<StaleCommit> storedCommits) {
         this.tasks = tasks;
+        storedCommits.forEach(commit -> commitsByTableId.put(commit.tableId(), commit));
     }
 
-    /** Searches the changes of {@code table} in {@code (since, lastTimestamp]} in the background. Apply thread only. */
-    void startHistoryCheck(Catalog catalog, StoredTable table, long since, long lastTimestamp) {
-        TableKind kind = table.getDefinition().kind();
-        if (kind == TableKind.BASE || kind == TableKind.UNIQUE_KEYS) {
-            HistoryCheck check = new HistoryCheck(table);
-            tasks.executeWithOwnedRuns(
-                    tasks.pools().builds,
-                    () -> check.findInvalidChange(since, lastTimestamp)
-                            .ifPresent(timestamp -> reportDamage(catalog, table.getDefinition(), timestamp)));
-        }
+    int getStaleCommitCount() {
+        return commitsByTableId.size();
+    }
+
+    /** Returns the commits in the order of their table ids. A table that {@code catalog} lacks is dropped. */
+    List<StaleCommit> listStaleCommits(Catalog catalog) {
+        return commitsByTableId.values().stream()
+                .map(commit -> new StaleCommit(
+                        commit.tableId(),
+                        commit.tableName(),
+                        commit.timestamp(),
+                        !catalog.tables().containsKey(commit.tableId())))
+                .toList();
     }
 
     void reportDamage(Catalog catalog, TableDefinition table, long timestamp) {
-        if (reportedTableIds.add(table.id())) {
+        if (commitsByTableId.containsKey(table.id())) {
+            return;
+        }
+        String tableName = table.name();
+        String description = "table " + tableName;
+        for (TableDefinition owner : catalog.tables().values()) {
+            for (var constraint : owner.uniqueConstraints()) {
+                if (constraint.keyTableId() == table.id()) {
+                    tableName = owner.name();
+                    description = "constraint " + constraint.name() + " of table " + tableName;
+                }
+            }
+        }
+        if (commitsByTableId.putIfAbsent(table.id(), new StaleCommit(table.id(), tableName, timestamp, false))
+                == null) {
             LOGGER.error(
                     "{} may be damaged: in {}, the transaction at timestamp {} retracts a row that is not stored, or repeats a key",
-                    describeTable(catalog, table),
+                    description,
                     tasks.directory().getPath().getFileName(),
                     timestamp);
         }
-    }
-
-    private static String describeTable(Catalog catalog, TableDefinition table) {
-        return catalog.tables().values().stream()
-                .flatMap(owner -> owner.uniqueConstraints().stream()
-                        .filter(constraint -> constraint.keyTableId() == table.id())
-                        .map(constraint -> "constraint " + constraint.name() + " of table " + owner.name()))
-                .findFirst()
-                .orElse("table " + table.name());
     }
 }

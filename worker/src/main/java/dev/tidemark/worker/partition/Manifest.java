@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.DeltaLayer;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -31,13 +33,19 @@ public record Manifest(
         Horizon horizon,
         Map<Integer, KeyspaceEntry> keyspaces,
         List<StageEntry> stages,
-        int version) {
+        int version,
+        List<StaleCommit> staleCommits) {
     static final int CURRENT_VERSION = 2;
 
     /** The version of release 0.3.0, and of any replica that has yet to apply a {@code ControlRecord.DataUpgraded}. */
     static final int UNVERIFIED_VERSION = 1;
 
     private static final String FILE_NAME = "manifest";
+
+    /** A manifest of release 0.4.0 or earlier has no {@code staleCommits}. */
+    public Manifest {
+        staleCommits = Objects.requireNonNullElse(staleCommits, List.of());
+    }
 
     /** The layers of a keyspace, newest first. */
     public record KeyspaceEntry(long completeSince, List<LayerEntry> layers) {}
@@ -92,7 +100,8 @@ public record Manifest(
     }
 
     static Manifest createEmpty(int partition) {
-        return new Manifest(partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION);
+        return new Manifest(
+                partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION, List.of());
     }
 
     public Set<Long> collectRunIds() {

@@ -56,7 +56,8 @@ final class ManifestUpgrade {
                 manifest.horizon(),
                 keyspaces,
                 stages,
-                Manifest.UNVERIFIED_VERSION);
+                Manifest.UNVERIFIED_VERSION,
+                manifest.staleCommits());
         Manifest.getFile(directory).write(upgraded);
         return upgraded;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.partition;
 
 import com.google.common.base.Verify;
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
@@ -94,6 +95,10 @@ public final class PartitionReplica implements AutoCloseable {
         return checkpointer.getDurableManifest();
     }
 
+    public List<StaleCommit> listStaleCommits() {
+        return tables.listStaleCommits();
+    }
+
     public RunDirectory getDirectory() {
         return tasks.directory();
     }
@@ -162,6 +167,7 @@ public final class PartitionReplica implements AutoCloseable {
         if (controlRecords.stream().anyMatch(ControlRecord.DataUpgraded.class::isInstance)) {
             tables.upgradeTables(horizon.since(), entry.lastTimestamp());
         }
+        tables.startChecks(horizon.since(), entry.lastTimestamp());
         tables.rebuildDamagedTables(entry.lastTimestamp());
         checkpointer.recordAppliedBytes(tables.finishEntry());
         if (!getFailure().isDone()) {

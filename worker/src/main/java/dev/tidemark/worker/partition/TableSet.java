@@ -2,6 +2,7 @@ package dev.tidemark.worker.partition;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
@@ -18,11 +19,11 @@ import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,14 @@ final class TableSet {
     private final ReplicaTasks tasks;
     private final DerivedKeyspaceUpdater updater;
     private final DamageReporter damageReporter;
+    private final BackgroundChecks backgroundChecks;
     private final DroppedTables droppedTables = new DroppedTables();
 
-    /** The tables whose derived keyspaces are built again at the end of the current entry. */
-    private final Set<Integer> damagedTableIds = new HashSet<>();
+    /** The tables whose derived keyspaces are built again at the end of the current entry. Background checks also add to it. */
+    private final Set<Integer> damagedTableIds = ConcurrentHashMap.newKeySet();
 
     /** Whether the replica has applied a {@link ControlRecord.DataUpgraded}. Until then, its derived keyspaces may be wrong. */
-    private boolean isUpgraded;
+    private volatile boolean isUpgraded;
 
     private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of());
 
@@ -50,7 +52,8 @@ final class TableSet {
     TableSet(ReplicaTasks tasks, Manifest manifest) {
         this.tasks = tasks;
         this.updater = new DerivedKeyspaceUpdater(tasks);
-        this.damageReporter = new DamageReporter(tasks);
+        this.damageReporter = new DamageReporter(tasks, manifest.staleCommits());
+        this.backgroundChecks = new BackgroundChecks(tasks, this::recordDamage);
         this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
         manifest.keyspaces().forEach((id, rows) -> {
@@ -135,9 +138,7 @@ final class TableSet {
             isUpgraded = true;
             damagedTableIds.addAll(state.tables().keySet());
             rebuildDamagedTables(timestamp);
-            state.tables()
-                    .values()
-                    .forEach(table -> damageReporter.startHistoryCheck(getCatalog(), table, since, timestamp));
+            state.tables().values().forEach(table -> backgroundChecks.checkHistory(table, since, timestamp));
         }
     }
 
@@ -146,16 +147,30 @@ final class TableSet {
         if (damagedTableIds.isEmpty()) {
             return;
         }
+        Set<Integer> rebuiltIds = Set.copyOf(damagedTableIds);
+        damagedTableIds.removeAll(rebuiltIds);
         Map<Integer, Keyspace> retained = new HashMap<>(state.keyspaces());
         for (StoredTable table :
-                Maps.filterKeys(state.tables(), damagedTableIds::contains).values()) {
+                Maps.filterKeys(state.tables(), rebuiltIds::contains).values()) {
             for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
                 retained.remove(derived.getId());
                 updater.discardDeferredChanges(derived);
             }
         }
-        damagedTableIds.clear();
         bindTables(getCatalog(), retained, Map.of(), timestamp);
+    }
+
+    int getStaleCommitCount() {
+        return damageReporter.getStaleCommitCount();
+    }
+
+    List<StaleCommit> listStaleCommits() {
+        return damageReporter.listStaleCommits(getCatalog());
+    }
+
+    /** Starts the checks that are due at {@code timestamp}, which ends an entry. {@code since} is the oldest readable timestamp. */
+    void startChecks(long since, long timestamp) {
+        backgroundChecks.startDueChecks(state.tables(), since, timestamp);
     }
 
     private void recordDamage(StoredTable table, long timestamp) {
@@ -171,6 +186,7 @@ final class TableSet {
         table.getKeyspace().commitDeltas(runs, timestamp);
         table.getHistory().keyspace().commitDeltas(runs, timestamp);
         updater.commitBatches(table, batches, timestamp);
+        backgroundChecks.recordStage(table, timestamp);
     }
 
     /** Returns the bytes that the entry added to the memtables of derived keyspaces. */

@@ -97,7 +97,12 @@ public final class ReplicaSupervisor {
         }
         long durableTimestamp = replica.getDurableManifest().timestamp();
         return new PartitionStatus(
-                partition, current.state(), replica.getAppliedTimestamp(), durableTimestamp, topologyVersion);
+                partition,
+                current.state(),
+                replica.getAppliedTimestamp(),
+                durableTimestamp,
+                topologyVersion,
+                replica.listStaleCommits());
     }
 
     /** Asks the thread to stop, and returns at once. */

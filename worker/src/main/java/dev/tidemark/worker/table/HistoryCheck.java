@@ -1,37 +1,83 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.RetainedLayers;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** Compares the retained changes of one table with the rows that they replaced. One thread at a time uses it. */
-public final class HistoryCheck {
+public final class HistoryCheck implements AutoCloseable {
+    /** Bounds the work for the writes on one side of a staged commit. */
+    public static final long MAX_WINDOW_CHANGE_COUNT = 16_384;
+
+    /** The changes of a stage that are checked although no other write has touched their rows. */
+    private static final long SAMPLED_CHANGE_COUNT = 256;
+
     private final StoredTable table;
     private final RetainedLayers rows;
     private final RetainedLayers history;
 
-    /** Apply thread only. {@link #findInvalidChange} must follow once, and releases the layers. */
+    /** Retains the layers of {@code table} until {@link #close}. Apply thread only. */
     public HistoryCheck(StoredTable table) {
         this.table = table;
         rows = Objects.requireNonNull(table.getKeyspace().retainLayers());
         history = Objects.requireNonNull(table.getHistory().keyspace().retainLayers());
     }
 
-    /** Returns the timestamp of the first invalid change in {@code (since, lastTimestamp]}. */
-    public OptionalLong findInvalidChange(long since, long lastTimestamp) {
-        AtomicLong timestamp = new AtomicLong();
-        try (rows;
-                history) {
-            byte[] invalidPosition = ChangeHistory.scanLayers(
-                    history.layers(), ChangeHistory.encodePosition(since + 1, new byte[0]), lastTimestamp, change -> {
-                        rows.directory().checkOpen();
-                        timestamp.set(change.getTimestamp());
-                        byte[] storedRow =
-                                rows.openSnapshot(change.getTimestamp() - 1).get(ChangeHistory.getPrimaryKey(change));
-                        return table.isValidChange(change.readValue(), storedRow);
-                    });
-            return invalidPosition == null ? OptionalLong.empty() : OptionalLong.of(timestamp.get());
-        }
+    /** Returns the timestamp of the first invalid one among the first {@code maxCount} changes in {@code (since, lastTimestamp]}. */
+    public OptionalLong findInvalidChange(long since, long lastTimestamp, long maxCount) {
+        return findChange(
+                since, lastTimestamp, maxCount, change -> !isValid(ChangeHistory.getPrimaryKey(change), change));
+    }
+
+    /**
+     * Returns {@code timestamp} if the staged commit at it has an invalid change among its first ones, or of a row that
+     * was written after {@code since}. The cost does not depend on the size of the stage.
+     */
+    public OptionalLong findInvalidStage(long since, long timestamp) {
+        boolean hasMissedWrite = history.layers().stream()
+                .anyMatch(layer -> layer instanceof DeltaLayer stage
+                        && stage.timestamp() == timestamp
+                        && hasMissedWrite(stage, since));
+        return hasMissedWrite
+                ? OptionalLong.of(timestamp)
+                : findInvalidChange(timestamp - 1, timestamp, SAMPLED_CHANGE_COUNT);
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+        history.close();
+    }
+
+    private boolean hasMissedWrite(DeltaLayer stage, long since) {
+        return findChange(since, stage.timestamp() - 1, MAX_WINDOW_CHANGE_COUNT, write -> {
+                    byte[] key = ChangeHistory.getPrimaryKey(write);
+                    return stage.findDeltaSum(key) instanceof Cursor change && !isValid(key, change);
+                })
+                .isPresent();
+    }
+
+    private boolean isValid(byte[] key, Cursor change) {
+        return table.isValidChange(
+                change.readValue(), rows.openSnapshot(change.getTimestamp() - 1).get(key));
+    }
+
+    private OptionalLong findChange(long since, long lastTimestamp, long maxCount, Predicate<Cursor> condition) {
+        AtomicLong visitedCount = new AtomicLong();
+        AtomicLong matchTimestamp = new AtomicLong();
+        ChangeHistory.scanLayers(
+                history.layers(), ChangeHistory.encodePosition(since + 1, new byte[0]), lastTimestamp, change -> {
+                    rows.directory().checkOpen();
+                    if (condition.test(change)) {
+                        matchTimestamp.set(change.getTimestamp());
+                        return false;
+                    }
+                    return visitedCount.incrementAndGet() < maxCount;
+                });
+        return matchTimestamp.get() == 0 ? OptionalLong.empty() : OptionalLong.of(matchTimestamp.get());
     }
 }

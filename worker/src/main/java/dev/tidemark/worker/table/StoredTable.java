@@ -121,6 +121,11 @@ public final class StoredTable implements DeltaTarget {
         return definition.kind() == TableKind.ACCUMULATION;
     }
 
+    /** Returns whether every change must retract the stored row with its key. Other tables are also overwritten. */
+    public boolean hasExactChanges() {
+        return definition.kind() == TableKind.BASE || definition.kind() == TableKind.UNIQUE_KEYS;
+    }
+
     /** Returns the stored row {@code encoded} with the columns that were added after it was written. */
     public Row decodeRow(byte[] encoded) {
         return resizeRow(Row.wrapEncoded(encoded), definition.columns().size());
@@ -157,6 +162,8 @@ public final class StoredTable implements DeltaTarget {
                 if (change.oldRow() != null) {
                     isValid &= mayRetractRow(key, change.oldRow());
                     DiffList.write(diffList, change.oldRow().getEncoded(), -1);
+                } else if (hasExactChanges()) {
+                    isValid &= mayInsertKey(key);
                 }
                 if (newValue != null) {
                     DiffList.write(diffList, newValue, 1);
@@ -268,6 +275,11 @@ public final class StoredTable implements DeltaTarget {
     private boolean mayRetractRow(byte[] key, Row oldRow) {
         Cursor version = rows.findUnsealedVersion(key);
         return version == null || isSameRow(version.copyValue(), oldRow.getEncoded());
+    }
+
+    private boolean mayInsertKey(byte[] key) {
+        Cursor version = rows.findUnsealedVersion(key);
+        return version == null || version.copyValue() == null;
     }
 
     private boolean isSameRow(byte @Nullable [] storedRow, byte[] row) {

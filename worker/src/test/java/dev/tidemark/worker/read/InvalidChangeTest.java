@@ -6,6 +6,7 @@ import static dev.tidemark.worker.TestSchema.createItem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,10 @@ import org.junit.jupiter.api.Test;
 class InvalidChangeTest {
     private static final TableDefinition ITEMS = TestSchema.defineIndexedItems(TestSchema.AMOUNT);
     private static final long STAGE_ID = 7;
+    private static final int TWO_SECONDS_MICROS = 2_000_000;
+
+    /** A stage of this many rows is committed as sorted runs. */
+    private static final int SORTED_ROW_COUNT = 20_000;
 
     /** Has the key of item 1, and another amount. */
     private static final Row WRONG_ITEM = Row.of(1L, 1L, 99L, "item 1");
@@ -52,6 +58,55 @@ class InvalidChangeTest {
 
         assertIndexLacksFirstItem(applyEntry());
         assertThat(DamageReportCheck.takeReports()).hasSize(1);
+    }
+
+    @Test
+    void insertionOfAStoredKeyIsReportedAndSurvivesRestartAndDrop() throws IOException {
+        loadItems();
+        log.addChanges(ITEMS_ID, List.of(new RowChange(KeyCodec.encode(1L), null, WRONG_ITEM)));
+        long timestamp = applyEntry();
+        assertThat(DamageReportCheck.takeReports()).hasSize(1);
+
+        replica.getReplica().writeCheckpoint();
+        replica.restart();
+        assertThat(replica.getReplica().listStaleCommits())
+                .containsExactly(new StaleCommit(ITEMS_ID, ITEMS.name(), timestamp, false));
+
+        applyEntry(TestSchema.createCatalogChange());
+        assertThat(replica.getReplica().listStaleCommits())
+                .containsExactly(new StaleCommit(ITEMS_ID, ITEMS.name(), timestamp, true));
+    }
+
+    @Test
+    void sortedStageThatMissedAWriteIsReported() {
+        loadItems(SORTED_ROW_COUNT);
+        advanceTimestamp(TWO_SECONDS_MICROS);
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, SORTED_ROW_COUNT, -1));
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(SORTED_ROW_COUNT - 1, SORTED_ROW_COUNT));
+        applyEntry();
+
+        assertStaleCommitIsReported(applyEntry(new ControlRecord.StageCommitted(STAGE_ID)));
+    }
+
+    @Test
+    void sortedStageOfRowsThatAreNotStoredIsReported() {
+        loadItems();
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(100, SORTED_ROW_COUNT, -1));
+
+        assertStaleCommitIsReported(applyEntry(new ControlRecord.StageCommitted(STAGE_ID)));
+    }
+
+    @Test
+    void writeThatMissedASortedStageIsReported() {
+        loadItems(SORTED_ROW_COUNT);
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, SORTED_ROW_COUNT, -1));
+        applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(SORTED_ROW_COUNT - 1, SORTED_ROW_COUNT));
+        long timestamp = applyEntry();
+        advanceTimestamp(TWO_SECONDS_MICROS);
+        applyEntry();
+
+        assertStaleCommitIsReported(timestamp);
     }
 
     @Test
@@ -97,7 +152,11 @@ class InvalidChangeTest {
                         .isNotEmpty()
                         .isEqualTo(readRows(replica, KeyCondition.ALL, timestamp));
             }
-            assertThat(DamageReportCheck.takeReports()).isNotEmpty();
+            List<String> reports = new ArrayList<>();
+            waitUntil(() -> {
+                reports.addAll(DamageReportCheck.takeReports());
+                return reports.size() == 2;
+            });
         }
     }
 
@@ -144,9 +203,23 @@ class InvalidChangeTest {
         assertThat(page.scannedRowCount()).isEqualTo(1);
     }
 
+    private void assertStaleCommitIsReported(long timestamp) {
+        waitUntil(() -> !DamageReportCheck.takeReports().isEmpty());
+        assertThat(replica.getReplica().listStaleCommits())
+                .containsExactly(new StaleCommit(ITEMS_ID, ITEMS.name(), timestamp, false));
+    }
+
+    private void advanceTimestamp(int micros) {
+        IntStream.range(0, micros).forEach(_ -> log.advanceTimestamp());
+    }
+
     private void loadItems() {
+        loadItems(20);
+    }
+
+    private void loadItems(int rowCount) {
         applyEntry(TestSchema.createCatalogChange(ITEMS));
-        log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, 20));
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, rowCount));
         applyEntry();
     }
 

@@ -205,7 +205,14 @@ class WideningViewTest {
         Manifest current = replica.getReplica().getDurableManifest();
         Manifest.getFile(replica.getReplica().getDirectory().getPath())
                 .write(new Manifest(
-                        0, timestamp, current.catalog(), current.horizon(), current.keyspaces(), current.stages(), 0));
+                        0,
+                        timestamp,
+                        current.catalog(),
+                        current.horizon(),
+                        current.keyspaces(),
+                        current.stages(),
+                        0,
+                        List.of()));
         replica.restart();
 
         Set<Integer> retainedIds =

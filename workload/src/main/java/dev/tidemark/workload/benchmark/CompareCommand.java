@@ -16,6 +16,7 @@ import dev.tidemark.workload.freight.FreightReport;
 import dev.tidemark.workload.large.LargeOptions;
 import dev.tidemark.workload.large.LargeRunner;
 import dev.tidemark.workload.load.CommonOptions;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -138,6 +139,7 @@ public final class CompareCommand implements Callable<Integer> {
                     case TPCB -> compareTpcb(servers);
                 }
             }
+            StaleCommitCheck.checkCluster(servers.getFirst().micro.database(), violations);
         }
         return new ComparisonReport(rows, violations.getMessages()).printReport(System.out, common.json);
     }

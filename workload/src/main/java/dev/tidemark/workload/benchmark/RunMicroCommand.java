@@ -3,6 +3,7 @@ package dev.tidemark.workload.benchmark;
 import com.google.common.collect.Iterables;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.Report;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class RunMicroCommand implements Callable<Integer> {
                 }
             }
         }
+        StaleCommitCheck.checkCluster(runner.database(), runner.violations());
         return new MicroReport(results, runner.violations().getMessages()).printReport(System.out, common.json);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.workload.dispatch;
 
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.Report;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.TimingOptions;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
@@ -60,6 +61,7 @@ public final class RunDispatchCommand implements Callable<Integer> {
             }
         }
         runner.checkTables();
+        StaleCommitCheck.checkCluster(runner.database(), runner.violations());
         return new DispatchReport(results, runner.violations().getMessages()).printReport(System.out, common.json);
     }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.ParallelCopy;
 import dev.tidemark.workload.load.Report;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -128,7 +129,9 @@ public final class InitFreightCommand implements Callable<Integer> {
                             : List.of());
             FreightSchema.writeDataset(client, dataset);
         }
-        return new LoadReport(dataset, stopwatch.elapsed().toMillis() / 1e3, violations.getMessages());
+        double seconds = stopwatch.elapsed().toMillis() / 1e3;
+        StaleCommitCheck.checkCluster(database, violations);
+        return new LoadReport(dataset, seconds, violations.getMessages());
     }
 
     private static void loadTable(

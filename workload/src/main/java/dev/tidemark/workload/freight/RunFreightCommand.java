@@ -9,6 +9,7 @@ import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CommonOptions;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -119,6 +120,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             System.err.println("Verifying the final state");
             state.checkFinalState(
                     client, generators.exchangeValues("end", state.tables().getChanges(), TableTracker.Changes.class));
+            StaleCommitCheck.checkCluster(database, violations);
             GeneratorResult own = new GeneratorResult(
                     share.index(),
                     recorder.encodeTotals(),

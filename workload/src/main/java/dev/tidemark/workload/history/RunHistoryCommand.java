@@ -14,6 +14,7 @@ import dev.tidemark.workload.fault.FaultResult;
 import dev.tidemark.workload.fault.FaultRunner;
 import dev.tidemark.workload.fault.FaultyCluster;
 import dev.tidemark.workload.load.CommonOptions;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.TaskGroup;
 import dev.tidemark.workload.load.UrlOption;
 import java.io.IOException;
@@ -232,8 +233,9 @@ public final class RunHistoryCommand implements Callable<Integer> {
         if (run.violations().getTotalCount() == 0) {
             load.readFinalState(replicaCount);
         }
+        StaleCommitCheck.checkCluster(run.database(), run.violations());
         if (cluster != null) {
-            cluster.readDamageReports().forEach(line -> run.violations().report("damaged_table", "%s", line));
+            cluster.readDamageReports().forEach(line -> run.violations().report("stale_commit", "%s", line));
         }
         return faults;
     }

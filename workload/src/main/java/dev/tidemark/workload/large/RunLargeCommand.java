@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.Report;
+import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
 import java.io.IOException;
@@ -51,6 +52,7 @@ public final class RunLargeCommand implements Callable<Integer> {
         for (int repeat = 0; repeat < repeatCount; repeat++) {
             figures.addAll(runner.measureFigures(common.seed + 2L * repeat));
         }
+        StaleCommitCheck.checkCluster(runner.database(), runner.violations());
         return new LargeReport(figures, runner.violations().getMessages()).printReport(System.out, common.json);
     }
 }
