@@ -22,6 +22,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,7 @@ public final class ClusterController {
     private boolean hasBeenAvailable;
 
     private boolean available;
+    private @Nullable PlacementPlan plan;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
 
@@ -142,7 +145,8 @@ public final class ClusterController {
                 log.getReplicas(),
                 health.reports(),
                 log.getState().lastTimestamp(),
-                Placement.isBalanced(topology, health, options.replicationFactor()));
+                health.isAvailable(topology)
+                        && createPlacement(registerNodes(topology), health).isBalanced());
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
@@ -185,11 +189,12 @@ public final class ClusterController {
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         hasBeenAvailable |= available;
-        truncationTimestamp =
-                hasBeenAvailable ? Truncation.computeTimestamp(state.topology(), health, logReplicas.size()) : 0;
+        Topology registered = registerNodes(state.topology());
+        Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
+        truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;
         maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
         if (mayChangeTopology) {
-            advanceTopology(state.topology(), health);
+            advanceTopology(state.topology(), registered, health, required);
         }
         if (replicaChange.isDone()) {
             advanceLogReplicas(logReplicas, LogMembership.computeNext(state.topology(), health, logReplicas));
@@ -222,6 +227,7 @@ public final class ClusterController {
             maxTruncationTimestamp =
                     Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
             hasBeenAvailable = false;
+            plan = null;
             receipts.clear();
             pausedGateways.clearProbes();
             renewalMillisByStageId.clear();
@@ -229,13 +235,19 @@ public final class ClusterController {
         lastTickMillis = nowMillis;
     }
 
-    private void advanceTopology(Topology topology, NodeHealth health) {
+    /** Returns {@code topology} with the nodes, roles and zones that heartbeats have reported. */
+    private Topology registerNodes(Topology topology) {
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
         // A node's roles can only have grown, or its heartbeat was refused. A drained node stays drained.
         receipts.forEach((nodeId, receipt) -> nodes.merge(
                 nodeId,
                 receipt.heartbeat().node(),
                 (known, configured) -> known.roles().isEmpty() ? known : configured));
+        return new Topology(topology.version(), nodes, topology.replicas());
+    }
+
+    private void advanceTopology(Topology topology, Topology registered, NodeHealth health, Redundancy required) {
+        Map<Integer, Node> nodes = registered.nodes();
         long workerVersion = health.getMaxWorkerTopologyVersion();
         if (workerVersion > topology.version() && topology.getPartitionCount() > 0) {
             // An override has lost topologies, and workers ignore versions that they have passed.
@@ -246,16 +258,25 @@ public final class ClusterController {
             return;
         }
         if (topology.getPartitionCount() > 0) {
-            changeTopology(topology, nodes, Placement.computeNext(topology, health, options.replicationFactor()));
+            changeTopology(topology, nodes, createPlacement(registered, health).computeNext(required));
             return;
         }
-        List<Integer> workers = nodes.values().stream()
-                .filter(node -> node.roles().contains(Role.WORKER))
-                .map(Node::id)
-                .toList();
+        Map<Integer, String> workers =
+                registered.listNodes(Role.WORKER).stream().collect(Collectors.toMap(Node::id, Node::getZone));
         if (workers.size() >= options.initialWorkerCount()) {
-            changeTopology(topology, nodes, Placement.createInitial(workers, options));
+            changeTopology(
+                    topology,
+                    nodes,
+                    PlacementPlan.createInitial(workers, options).targets());
         }
+    }
+
+    private Placement createPlacement(Topology topology, NodeHealth health) {
+        Map<Integer, String> workers = Placement.collectEligibleWorkers(topology, health);
+        if (plan == null || !plan.zonesByWorker().equals(workers)) {
+            plan = PlacementPlan.create(workers, options.replicationFactor(), topology.replicas());
+        }
+        return new Placement(topology, health, plan, options.replicationFactor());
     }
 
     private void changeTopology(Topology current, Map<Integer, Node> nodes, List<List<Integer>> replicas) {

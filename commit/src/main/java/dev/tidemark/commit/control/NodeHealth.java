@@ -45,6 +45,15 @@ record NodeHealth(
                 .orElse(0L);
     }
 
+    /** Returns the timestamp after which the replica will read the log: that of its checkpoint, or of the one that it is copying. */
+    long getReplayTimestamp(int nodeId, int partition) {
+        return findStatus(nodeId, partition)
+                .map(status -> status.state() == PartitionStatus.State.COPYING
+                        ? status.appliedTimestamp()
+                        : status.durableTimestamp())
+                .orElse(0L);
+    }
+
     /** Returns whether every partition has a serving replica. */
     boolean isAvailable(Topology topology) {
         return topology.getPartitionCount() > 0

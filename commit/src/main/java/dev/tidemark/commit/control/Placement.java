@@ -1,72 +1,49 @@
 package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Computes one step from the current placement of partitions toward full replication and equal load. A partition moves
- * by gaining a replica first, and loses one only while the replication factor is met by others that serve and are durable.
+ * Computes one step from the current placement of partitions toward a {@link PlacementPlan}. A partition gains its planned hosts first,
+ * and loses the others only when all planned ones serve and are durable.
  */
 final class Placement {
-    private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
-    private static final int DEFAULT_PARTITIONS_PER_WORKER = 2;
-
     /** Limits the disk and network load that copies put on a worker. */
     private static final int MAX_COPIES_PER_WORKER = 2;
 
+    private final Topology topology;
     private final NodeHealth health;
+    private final PlacementPlan plan;
     private final int replicationFactor;
+    private final Set<String> workerZones;
     private final List<List<Integer>> replicas;
 
-    /** The workers that should host partitions: neither draining nor down. */
-    private final List<Integer> eligibleWorkers;
-
-    private Placement(Topology topology, NodeHealth health, int replicationFactor) {
+    Placement(Topology topology, NodeHealth health, PlacementPlan plan, int replicationFactor) {
+        this.topology = topology;
         this.health = health;
+        this.plan = plan;
+        this.replicationFactor = replicationFactor;
+        this.workerZones =
+                topology.listNodes(Role.WORKER).stream().map(Node::getZone).collect(Collectors.toSet());
         this.replicas =
                 topology.replicas().stream().<List<Integer>>map(ArrayList::new).toList();
-        this.replicationFactor = replicationFactor;
-        this.eligibleWorkers = topology.listNodes(Role.WORKER).stream()
-                .map(Topology.Node::id)
-                .filter(nodeId -> !health.isDown(nodeId))
-                .toList();
     }
 
-    /**
-     * Deals replicas to {@code workers} in turn. If their number is a multiple of the replication factor, they form groups
-     * that host the same partitions, so that a read of all partitions needs one call per group.
-     */
-    static List<List<Integer>> createInitial(List<Integer> workers, ControlOptions options) {
-        int replicaCount = Math.min(options.replicationFactor(), workers.size());
-        int partitionCount = options.partitionCount() > 0
-                ? options.partitionCount()
-                : Math.max(MIN_DEFAULT_PARTITION_COUNT, DEFAULT_PARTITIONS_PER_WORKER * workers.size());
-        return IntStream.range(0, partitionCount)
-                .mapToObj(partition -> IntStream.range(0, replicaCount)
-                        .mapToObj(index -> workers.get((partition * replicaCount + index) % workers.size()))
-                        .toList())
-                .toList();
-    }
-
-    /** Returns the next replicas of each partition, which are the current ones if nothing can be done now. */
-    static List<List<Integer>> computeNext(Topology topology, NodeHealth health, int replicationFactor) {
-        Placement placement = new Placement(topology, health, replicationFactor);
-        for (int partition = 0; partition < topology.getPartitionCount(); partition++) {
-            placement.removeSurplusReplica(partition);
-            placement.addMissingReplica(partition);
-        }
-        if (placement.isSettled()) {
-            placement.findGroups().ifPresentOrElse(WorkerGroups::startMove, placement::startBalancingMove);
-        }
-        return placement.replicas.stream().map(List::copyOf).toList();
+    /** Returns the zones of the workers that should host partitions. A silent worker keeps its partitions until it is down. */
+    static Map<Integer, String> collectEligibleWorkers(Topology topology, NodeHealth health) {
+        return topology.listNodes(Role.WORKER).stream()
+                .filter(node -> !health.isDown(node.id())
+                        && (health.isLive(node.id())
+                                || !topology.listPartitions(node.id()).isEmpty()))
+                .collect(Collectors.toMap(Node::id, Node::getZone));
     }
 
     /** Returns the replicas of {@code topology}, and those that have a checkpoint on other workers. */
@@ -81,91 +58,93 @@ final class Placement {
                 .toList();
     }
 
-    /** Returns whether every replica serves and none remains to be added, moved or removed. */
-    static boolean isBalanced(Topology topology, NodeHealth health, int replicationFactor) {
-        return health.isAvailable(topology)
-                && new Placement(topology, health, replicationFactor).isSettled()
-                && computeNext(topology, health, replicationFactor).equals(topology.replicas());
-    }
-
-    private void removeSurplusReplica(int partition) {
-        List<Integer> hosts = replicas.get(partition);
-        List<Integer> durableHosts = hosts.stream()
-                .filter(nodeId -> isUsable(nodeId, partition) && health.isDurable(nodeId, partition))
-                .toList();
-        if (hosts.size() <= replicationFactor || durableHosts.size() < replicationFactor) {
-            return;
-        }
-        hosts.retainAll(eligibleWorkers);
-        Set<Integer> destination =
-                findGroups().flatMap(groups -> groups.findDestination(hosts)).orElse(null);
-        if (destination != null) {
-            if (durableHosts.containsAll(destination)) {
-                hosts.retainAll(destination);
+    /**
+     * Returns the next replicas of each partition, which are the current ones if nothing can be done now. Partitions that lack a replica
+     * or a zone are copied in parallel, and those that move for balance one at a time. Call it once.
+     */
+    List<List<Integer>> computeNext(Redundancy required) {
+        for (int partition = 0; partition < replicas.size(); partition++) {
+            List<Integer> hosts = replicas.get(partition);
+            List<Integer> target = plan.targets().get(partition);
+            if (isTargetDurable(partition)) {
+                hosts.removeIf(nodeId ->
+                        !target.contains(nodeId) && !isNeededForZone(topology.getNode(nodeId), target, required));
+            } else if (!hasServingHost(partition)) {
+                // A worker that returns after an override can hold a replica that only the lost entries assigned to it.
+                hosts.addAll(listServingWorkers(partition));
+            } else if (hosts.size() > replicationFactor || !plan.spread().containsPermittedSet(hosts)) {
+                addPlannedHosts(partition);
             }
-        } else if (durableHosts.size() > replicationFactor) {
-            hosts.remove(Collections.max(durableHosts, Comparator.comparingLong(this::countReplicas)));
         }
-    }
-
-    private void addMissingReplica(int partition) {
-        List<Integer> hosts = replicas.get(partition);
-        boolean hasSource = hosts.stream().anyMatch(nodeId -> health.isServing(nodeId, partition));
-        if (!hasSource) {
-            // A worker that returns after an override can hold a replica that only the lost entries assigned to it.
-            eligibleWorkers.stream()
-                    .filter(nodeId -> health.isServing(nodeId, partition))
-                    .forEach(hosts::add);
-        } else if (hosts.stream().filter(eligibleWorkers::contains).count() < replicationFactor) {
-            listLiveWorkersByLoad().stream()
-                    .filter(nodeId -> !hosts.contains(nodeId))
+        if (isSettled()) {
+            IntStream.range(0, replicas.size())
+                    .filter(partition -> !listMissingHosts(partition).isEmpty())
                     .findFirst()
-                    .filter(nodeId -> countCopies(nodeId) < MAX_COPIES_PER_WORKER)
-                    .ifPresent(hosts::add);
+                    .ifPresent(this::addPlannedHosts);
         }
+        return replicas.stream().map(List::copyOf).toList();
     }
 
-    /** Copies a partition of the most loaded worker to the least loaded; removal of the surplus completes the move. */
-    private void startBalancingMove() {
-        List<Integer> workers = listLiveWorkersByLoad();
-        if (!workers.isEmpty() && countReplicas(workers.getLast()) - countReplicas(workers.getFirst()) > 1) {
-            replicas.stream()
-                    .filter(hosts -> hosts.contains(workers.getLast()) && !hosts.contains(workers.getFirst()))
-                    .findFirst()
-                    .ifPresent(hosts -> hosts.add(workers.getFirst()));
-        }
+    /** Returns whether every replica serves and none remains to be added, moved or removed. */
+    boolean isBalanced() {
+        return isSettled()
+                && IntStream.range(0, replicas.size())
+                        .allMatch(partition -> listMissingHosts(partition).isEmpty());
     }
 
-    /** Returns the groups if the workers can be divided into them evenly, and all are live. */
-    private Optional<WorkerGroups> findGroups() {
-        boolean formsGroups = !eligibleWorkers.isEmpty()
-                && eligibleWorkers.size() % replicationFactor == 0
-                && eligibleWorkers.stream().allMatch(health::isLive);
-        return formsGroups
-                ? Optional.of(new WorkerGroups(eligibleWorkers, replicationFactor, replicas))
-                : Optional.empty();
+    private boolean isTargetDurable(int partition) {
+        List<Integer> target = plan.targets().get(partition);
+        return target.size() == replicationFactor
+                && replicas.get(partition).containsAll(target)
+                && target.stream()
+                        .allMatch(nodeId -> health.isServing(nodeId, partition) && health.isDurable(nodeId, partition));
+    }
+
+    /**
+     * Returns whether {@code host} is in a zone that has workers, of which {@code target} has none because they are down. Its copy then
+     * stays unless it is down itself, and the log may be truncated without it or an operator has drained it.
+     */
+    private boolean isNeededForZone(Node host, List<Integer> target, Redundancy required) {
+        Set<String> targetZones = target.stream().map(plan.zonesByWorker()::get).collect(Collectors.toSet());
+        return targetZones.size() < replicationFactor
+                && !targetZones.contains(host.getZone())
+                && workerZones.contains(host.getZone())
+                && (!health.isDown(host.id())
+                        || (targetZones.size() < required.zoneCount()
+                                && host.roles().contains(Role.WORKER)));
+    }
+
+    private void addPlannedHosts(int partition) {
+        listMissingHosts(partition).stream()
+                .filter(nodeId -> health.isLive(nodeId) && countCopies(nodeId) < MAX_COPIES_PER_WORKER)
+                .forEachOrdered(replicas.get(partition)::add);
+    }
+
+    private List<Integer> listMissingHosts(int partition) {
+        return plan.targets().get(partition).stream()
+                .filter(nodeId -> !replicas.get(partition).contains(nodeId))
+                .toList();
+    }
+
+    private boolean hasServingHost(int partition) {
+        return replicas.get(partition).stream().anyMatch(nodeId -> health.isServing(nodeId, partition));
+    }
+
+    private List<Integer> listServingWorkers(int partition) {
+        return plan.zonesByWorker().keySet().stream()
+                .filter(nodeId -> health.isServing(nodeId, partition))
+                .sorted()
+                .toList();
     }
 
     private boolean isSettled() {
         return IntStream.range(0, replicas.size()).allMatch(partition -> {
             List<Integer> hosts = replicas.get(partition);
-            return hosts.size() <= replicationFactor && hosts.stream().allMatch(nodeId -> isUsable(nodeId, partition));
+            return hosts.size() <= replicationFactor
+                    && hosts.stream()
+                            .allMatch(nodeId ->
+                                    plan.zonesByWorker().containsKey(nodeId) && health.isServing(nodeId, partition));
         });
-    }
-
-    private boolean isUsable(int nodeId, int partition) {
-        return eligibleWorkers.contains(nodeId) && health.isServing(nodeId, partition);
-    }
-
-    private List<Integer> listLiveWorkersByLoad() {
-        return eligibleWorkers.stream()
-                .filter(health::isLive)
-                .sorted(Comparator.comparingLong(this::countReplicas))
-                .toList();
-    }
-
-    private long countReplicas(int nodeId) {
-        return replicas.stream().filter(hosts -> hosts.contains(nodeId)).count();
     }
 
     private long countCopies(int nodeId) {

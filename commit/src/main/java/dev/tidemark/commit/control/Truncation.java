@@ -1,6 +1,7 @@
 package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.format.Topology;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,28 +12,32 @@ final class Truncation {
     /**
      * Returns the last timestamp that no replica needs from the log.
      *
-     * <p>Every partition must have it in enough checkpoints to survive as many failures as the log itself does, or in all
-     * if it has fewer replicas. A replica that is not down holds the log too, because replay is cheaper than a copy.
+     * <p>Every partition must have it in the checkpoints that {@code required} describes, or in all if it has fewer replicas. A
+     * replica that is not down holds the log too, because replay is cheaper than a copy.
      */
-    static long computeTimestamp(Topology topology, NodeHealth health, int logReplicaCount) {
-        int requiredCheckpointCount = (logReplicaCount - 1) / 2 + 1;
+    static long computeTimestamp(Topology topology, NodeHealth health, Redundancy required) {
         return IntStream.range(0, topology.getPartitionCount())
-                .mapToLong(partition -> computeForPartition(
-                        partition, topology.replicas().get(partition), health, requiredCheckpointCount))
+                .mapToLong(partition -> topology.replicas().get(partition).stream()
+                        .filter(nodeId -> !health.isDown(nodeId))
+                        .mapToLong(nodeId -> health.getReplayTimestamp(nodeId, partition))
+                        .reduce(computeRedundantTimestamp(topology, health, required, partition), Math::min))
                 .min()
                 .orElse(0);
     }
 
-    private static long computeForPartition(
-            int partition, List<Integer> hosts, NodeHealth health, int requiredCheckpointCount) {
-        long[] ascending = hosts.stream()
-                .mapToLong(nodeId -> health.getDurableTimestamp(nodeId, partition))
-                .sorted()
-                .toArray();
-        long safeTimestamp = ascending[Math.max(0, ascending.length - requiredCheckpointCount)];
-        return hosts.stream()
-                .filter(nodeId -> !health.isDown(nodeId))
-                .mapToLong(nodeId -> health.getDurableTimestamp(nodeId, partition))
-                .reduce(safeTimestamp, Math::min);
+    private static long computeRedundantTimestamp(
+            Topology topology, NodeHealth health, Redundancy required, int partition) {
+        List<Integer> newestFirst = topology.replicas().get(partition).stream()
+                .sorted(Comparator.comparingLong(nodeId -> -health.getDurableTimestamp(nodeId, partition)))
+                .toList();
+        for (int count = Math.min(required.checkpointCount(), newestFirst.size());
+                count <= newestFirst.size();
+                count++) {
+            if (Redundancy.countZones(newestFirst.stream().limit(count).map(topology::getNode))
+                    >= required.zoneCount()) {
+                return health.getDurableTimestamp(newestFirst.get(count - 1), partition);
+            }
+        }
+        return 0;
     }
 }

@@ -1,78 +1,83 @@
 package dev.tidemark.commit.control;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
-/**
- * A division of the workers into groups that should host the same partitions, so that a read of all partitions needs one call
- * per group. The sets of hosts that are most frequent already become groups. Moves only make those more frequent, so the
- * division needs no stored state to stay the same until they are complete.
- */
+/** Plans a placement in which groups of workers host the same partitions, so that a read of all partitions needs one call per group. */
 final class WorkerGroups {
-    private final List<List<Integer>> replicas;
-    private final Map<Set<Integer>, Integer> partitionCounts = new LinkedHashMap<>();
-    private final List<Set<Integer>> groups = new ArrayList<>();
+    private WorkerGroups() {}
 
-    /** The number of {@code workers} must be a positive multiple of {@code groupSize}. */
-    WorkerGroups(List<Integer> workers, int groupSize, List<List<Integer>> replicas) {
-        this.replicas = replicas;
-        replicas.forEach(hosts -> partitionCounts.merge(Set.copyOf(hosts), 1, Integer::sum));
-        List<Set<Integer>> candidates = new ArrayList<>(partitionCounts.keySet());
-        candidates.sort(Comparator.comparingInt(this::countPartitions).reversed());
-        List<Integer> ungrouped = new ArrayList<>(workers);
-        for (Set<Integer> hosts : candidates) {
-            if (hosts.size() == groupSize && ungrouped.containsAll(hosts)) {
-                groups.add(hosts);
-                ungrouped.removeAll(hosts);
+    /** Returns the hosts that each partition should have. It requires {@link ZoneSpread#canFormGroups}. */
+    static List<List<Integer>> planTargets(List<Integer> workers, ZoneSpread spread, List<List<Integer>> replicas) {
+        return assignPartitions(formGroups(workers, spread, replicas), replicas);
+    }
+
+    /** Each group starts from the largest, and then most frequent, set of ungrouped workers that host a partition together. */
+    private static List<List<Integer>> formGroups(
+            List<Integer> workers, ZoneSpread spread, List<List<Integer>> replicas) {
+        Multiset<Integer> loads = HashMultiset.create(Iterables.concat(replicas));
+        Set<Integer> ungrouped = new LinkedHashSet<>(
+                workers.stream().sorted(Comparator.comparingInt(loads::count)).toList());
+        List<List<Integer>> groups = new ArrayList<>();
+        while (!ungrouped.isEmpty()) {
+            ZoneSpread rule = spread.restrictToNextGroup(ungrouped);
+            Multiset<List<Integer>> candidates = LinkedHashMultiset.create();
+            replicas.forEach(hosts ->
+                    candidates.add(rule.selectWorkers(hosts).stream().sorted().toList()));
+            List<Integer> firstMembers = Collections.max(
+                    candidates.elementSet(),
+                    Comparator.<List<Integer>>comparingInt(List::size).thenComparingInt(candidates::count));
+            List<Integer> group = List.copyOf(rule.selectWorkers(Iterables.concat(firstMembers, ungrouped)));
+            groups.add(group);
+            group.forEach(ungrouped::remove);
+        }
+        return groups;
+    }
+
+    /** Gives the groups equal shares, and each partition the group with room that lacks the fewest copies of it. */
+    private static List<List<Integer>> assignPartitions(List<List<Integer>> groups, List<List<Integer>> replicas) {
+        List<List<Integer>> targets = new ArrayList<>(Collections.nCopies(replicas.size(), List.of()));
+        Multiset<List<Integer>> shares = HashMultiset.create();
+        int minShare = replicas.size() / groups.size();
+        int remainder = replicas.size() % groups.size();
+        // A partition that is moving comes last, so that the others fill its source and the move continues.
+        List<Integer> partitions = IntStream.range(0, replicas.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        partition -> replicas.get(partition).size()))
+                .toList();
+        for (int copyCount = 0; copyCount <= groups.getFirst().size(); copyCount++) {
+            for (int partition : partitions) {
+                if (!targets.get(partition).isEmpty()) {
+                    continue;
+                }
+                List<List<Integer>> candidates = new ArrayList<>();
+                for (List<Integer> group : groups) {
+                    if (shares.count(group) < minShare + Integer.signum(remainder)
+                            && countMissingCopies(group, replicas.get(partition)) == copyCount) {
+                        candidates.add(group);
+                    }
+                }
+                if (!candidates.isEmpty()) {
+                    List<Integer> group = Collections.min(candidates, Comparator.comparingInt(shares::count));
+                    targets.set(partition, group);
+                    remainder -= shares.add(group, 1) == minShare ? 1 : 0;
+                }
             }
         }
-        Lists.partition(ungrouped, groupSize).forEach(members -> groups.add(Set.copyOf(members)));
+        return targets;
     }
 
-    /** Returns the group among {@code hosts} that should keep their partition. */
-    Optional<Set<Integer>> findDestination(List<Integer> hosts) {
-        return groups.stream().filter(hosts::containsAll).min(Comparator.comparingInt(this::countPartitions));
-    }
-
-    /** Adds a group to the hosts of a partition that has none, or else to one of a group that has too many partitions. */
-    void startMove() {
-        for (List<Integer> hosts : replicas) {
-            if (findDestination(hosts).isEmpty()) {
-                int maxPartitionCount = Math.ceilDiv(replicas.size(), groups.size());
-                groups.stream()
-                        .filter(group -> countPartitions(group) < maxPartitionCount)
-                        .max(Comparator.comparingLong(
-                                group -> hosts.stream().filter(group::contains).count()))
-                        .ifPresent(group -> addHosts(hosts, group));
-                return;
-            }
-        }
-        Set<Integer> source = Collections.max(groups, Comparator.comparingInt(this::countPartitions));
-        Set<Integer> destination = Collections.min(groups, Comparator.comparingInt(this::countPartitions));
-        if (countPartitions(source) - countPartitions(destination) > 1) {
-            replicas.stream()
-                    .filter(hosts -> hosts.containsAll(source))
-                    .findFirst()
-                    .ifPresent(hosts -> addHosts(hosts, destination));
-        }
-    }
-
-    private int countPartitions(Set<Integer> hosts) {
-        return partitionCounts.getOrDefault(hosts, 0);
-    }
-
-    private static void addHosts(List<Integer> hosts, Collection<Integer> group) {
-        hosts.addAll(group.stream()
-                .filter(nodeId -> !hosts.contains(nodeId))
-                .sorted()
-                .toList());
+    private static long countMissingCopies(List<Integer> group, List<Integer> hosts) {
+        return group.stream().filter(nodeId -> !hosts.contains(nodeId)).count();
     }
 }

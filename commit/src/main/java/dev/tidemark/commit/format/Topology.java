@@ -5,6 +5,7 @@ import dev.tidemark.transport.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,19 @@ public record Topology(long version, Map<Integer, Node> nodes, List<List<Integer
 
     public int getPartitionCount() {
         return replicas.size();
+    }
+
+    public Node getNode(int nodeId) {
+        return Objects.requireNonNull(nodes.get(nodeId));
+    }
+
+    /** Prefers a node that has roles to a drained one. A founder of the log that has never registered is in the zone of its host. */
+    public String getZoneOfAddress(NodeAddress address) {
+        return nodes.values().stream()
+                .filter(node -> node.address().equals(address))
+                .max(Comparator.comparingInt(node -> node.roles().size()))
+                .map(Node::getZone)
+                .orElse(address.host());
     }
 
     /** Returns the nodes that should have {@code role}, in the order of their ids. */

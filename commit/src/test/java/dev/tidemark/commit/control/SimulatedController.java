@@ -12,6 +12,7 @@ import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A controller with a fake log, clock and nodes. Each step checks the invariants of placement. */
 final class SimulatedController implements ControlledLog, SequencerClock {
@@ -39,19 +42,31 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     /** Whether the log commits entries. Without a majority a leader can still take itself for one. */
     boolean hasMajority = true;
 
+    /** Called after each step in which the controller leads. */
+    Runnable stepListener = () -> {};
+
+    /** Called with the current and the proposed topology. */
+    BiConsumer<Topology, Topology> proposalListener = (current, next) -> {};
+
     private ClusterState state = ClusterState.INITIAL;
     private List<NodeAddress> logReplicas = new ArrayList<>();
     private long nowMillis;
-    private long maxTruncationTimestamp;
+    long maxTruncationTimestamp;
     /** Every topology, at the index of its version. */
     private final List<Topology> topologies = new ArrayList<>(List.of(Topology.UNINITIALIZED));
 
     /** Creates {@code nodeCount} workers and gateways, of which the first {@code logCount} replicate the log. */
     SimulatedController(int nodeCount, int logCount) {
+        this(Collections.nCopies(nodeCount, null), logCount);
+    }
+
+    /** Creates a node for each element of {@code zones}, which is null for a node that sets none. All nodes share one host. */
+    SimulatedController(List<@Nullable String> zones, int logCount) {
         controller = new ClusterController(
-                new ControlOptions(nodeCount, 0, 3, DOWN_TIMEOUT, HISTORY_RETENTION, OUTCOME_RETENTION), this, this);
-        for (int id = 1; id <= nodeCount; id++) {
+                new ControlOptions(zones.size(), 0, 3, DOWN_TIMEOUT, HISTORY_RETENTION, OUTCOME_RETENTION), this, this);
+        for (int id = 1; id <= zones.size(); id++) {
             FakeNode node = addNode(id <= logCount ? EnumSet.allOf(Role.class) : EnumSet.of(Role.GATEWAY, Role.WORKER));
+            node.setZone(zones.get(id - 1));
             if (id <= logCount) {
                 logReplicas.add(node.identity.address());
             }
@@ -75,6 +90,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
             controller.tick();
             if (leading) {
                 nodes.values().stream().filter(node -> node.running).forEach(FakeNode::sendHeartbeat);
+                stepListener.run();
             }
         }
     }
@@ -125,6 +141,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         assertThat(leading).isTrue();
         if (record instanceof ControlRecord.TopologyChanged(Topology next)) {
             checkTransition(state.topology(), next);
+            proposalListener.accept(state.topology(), next);
             proposedTopology = next;
         }
         state = hasMajority ? state.apply(record) : state;
@@ -169,7 +186,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     final class FakeNode {
-        final Topology.Node identity;
+        Topology.Node identity;
         boolean running = true;
         /** Whether the port of a node that is not running accepts connections. */
         boolean paused;
@@ -188,12 +205,22 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         boolean adoptingTopologies = true;
 
         long lagMicros;
+        private long lastProgressMillis;
         private int topologyVersion;
         private final Map<Integer, Integer> stepsByPartition = new TreeMap<>();
         private final Queue<Heartbeat> heartbeatsInFlight = new ArrayDeque<>();
 
         FakeNode(Topology.Node identity) {
             this.identity = identity;
+        }
+
+        void setZone(@Nullable String zone) {
+            identity = new Topology.Node(identity.id(), identity.address(), identity.roles(), zone);
+        }
+
+        /** Returns whether the node has been stopped, or has written no checkpoint, for the down timeout. */
+        boolean hasFailed() {
+            return nowMillis - lastProgressMillis >= DOWN_TIMEOUT.toMillis();
         }
 
         private boolean hasCopied(int partition) {
@@ -207,7 +234,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         }
 
         /** Returns whether the log continues a checkpoint that no topology makes this node delete. */
-        private boolean survivesRestart(int partition) {
+        boolean survivesRestart(int partition) {
             return hasCopied(partition)
                     && getCheckpointTimestamp(partition) >= maxTruncationTimestamp
                     && topologies.stream()
@@ -224,6 +251,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
             }
             List<Integer> partitions = topologies.get(topologyVersion).listPartitions(identity.id());
             partitions.forEach(partition -> stepsByPartition.merge(partition, 1, Integer::sum));
+            lastProgressMillis = checkpointing ? nowMillis : lastProgressMillis;
             long appliedTimestamp = state.lastTimestamp() - lagMicros;
             durableTimestamp = checkpointing ? Math.max(durableTimestamp, appliedTimestamp) : durableTimestamp;
             List<PartitionStatus> statuses = partitions.stream()
