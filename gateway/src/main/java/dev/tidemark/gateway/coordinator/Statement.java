@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
  * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
+ * @param looksUpRelations whether DDL can change its result even if {@code namedColumns} is empty
  * @param readPosition present for a query that must not see the last buffered writes
  */
 public record Statement(
@@ -28,6 +29,7 @@ public record Statement(
         @Nullable UpdateCursor input,
         boolean hidesRowCount,
         Digest digest,
+        boolean looksUpRelations,
         @Nullable ReadPosition readPosition) {
     /** What identifies a statement in the outcome of its request id. */
     public interface Digest {
@@ -76,7 +78,7 @@ public record Statement(
             @Nullable UpdateCursor input,
             boolean hidesRowCount,
             Digest digest) {
-        this(planner, namedColumns, context, input, hidesRowCount, digest, null);
+        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null);
     }
 
     /** Creates a statement of the system, which no client resubmits. */
@@ -93,6 +95,6 @@ public record Statement(
     }
 
     public Statement withReadPosition(ReadPosition position) {
-        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, position);
+        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position);
     }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.plan;
 
+import dev.tidemark.sql.plan.Plans;
+
+import dev.tidemark.sql.plan.Plan;
+
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.PlanFootprint;
@@ -47,9 +51,9 @@ public record CompiledStatement(
                         Action.SettingChange::columnIndex,
                         change ->
                                 ExpressionCompiler.compileAll(List.of(change.name(), change.value(), change.local()))));
-        // A view of constants can be replaced, so a transaction must validate a query that names one.
+        // DDL changes a view of constants or the result of to_regclass, so a transaction must validate such a query.
         LocalQuery localQuery =
-                query.asOf() == null && planned.namedColumns().isEmpty() ? LocalQuery.tryCompile(query.plan()) : null;
+                query.asOf() == null && !planned.dependsOnCatalog() ? LocalQuery.tryCompile(query.plan()) : null;
         return new CompiledStatement(
                 parsed, planned, catalog.version(), executables, locks, localQuery, settingChanges);
     }
@@ -76,6 +80,14 @@ public record CompiledStatement(
                     case SUBSCRIBE -> true;
                     case BLIND_WRITE, READ_DEPENDENT_WRITE, DDL, SESSION -> false;
                 };
+    }
+
+    /** Returns whether it names no table or view, but looks a relation up, as {@code to_regclass} does outside a query of system views. */
+    public boolean onlyLooksUpRelations() {
+        return planned.dependsOnCatalog()
+                && planned.namedColumns().isEmpty()
+                && executables.stream()
+                        .noneMatch(plan -> Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance));
     }
 
     /** Returns the size of the plans, in which views and {@code *} are expanded. */

@@ -460,7 +460,9 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources.activity().getLogin(), portal, input));
+                StatementDigests.createDigest(resources.activity().getLogin(), portal, input),
+                portal.getPlan().onlyLooksUpRelations(),
+                null);
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

@@ -47,6 +47,7 @@ public final class BindContext {
     private final List<Map.Entry<QueryNode, List<LockedRows>>> lockedRows = new ArrayList<>(0);
 
     private final SchemaTracker schemaTracker;
+    private final ImplicitReferences implicitReferences = new ImplicitReferences();
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
     private final RowOrders rowOrders = new RowOrders(planning);
@@ -140,6 +141,17 @@ public final class BindContext {
 
     public SchemaTracker getSchemaTracker() {
         return schemaTracker;
+    }
+
+    public ImplicitReferences getImplicitReferences() {
+        return implicitReferences;
+    }
+
+    /** Records that the statement compares or renames {@code values} by position, which a star among them makes depend on DDL. */
+    void notePositionalUse(List<? extends Expression> values) {
+        if (values.stream().anyMatch(value -> value instanceof Expression.Column column && isStarColumn(column))) {
+            implicitReferences.noteColumnListUse();
+        }
     }
 
     SystemCatalog getSystemCatalog() {

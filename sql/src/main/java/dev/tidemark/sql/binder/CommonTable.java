@@ -31,8 +31,9 @@ final class CommonTable {
         if (definition == null) {
             BoundQuery query = new QueryBinder(context).bindQuery(node.query(), definitionScope);
             context.getVolatileCalls().cacheCalls(query);
-            FromBinder.Source source = new FromBinder(context, definitionScope).createSource(null, query);
-            definition = FromBinder.applyAlias(
+            FromBinder binder = new FromBinder(context, definitionScope);
+            FromBinder.Source source = binder.createSource(null, query);
+            definition = binder.applyAlias(
                     isShared
                             ? new FromBinder.Source(
                                     Repeatability.makeRepeatable(context.getPlanning(), source.relation()),

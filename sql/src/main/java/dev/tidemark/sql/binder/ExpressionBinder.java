@@ -59,8 +59,12 @@ final class ExpressionBinder {
                         ? arguments.get(parameter.index())
                         : context.createParameter(parameter.index());
             case ExpressionNode.ColumnReference reference -> {
-                if (reference.relationName() == null && scope.hasShadowedColumn(reference.name())) {
-                    context.getSchemaTracker().noteImplicitColumns(reference);
+                if (reference.relationName() == null) {
+                    boolean isShadowing = scope.hasShadowedColumn(reference.name());
+                    context.getImplicitReferences().noteName(reference.name(), isShadowing);
+                    if (isShadowing) {
+                        context.getSchemaTracker().noteImplicitColumns(reference);
+                    }
                 }
                 yield context.noteReference(scope.resolveField(reference).column());
             }

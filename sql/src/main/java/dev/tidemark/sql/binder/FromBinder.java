@@ -56,6 +56,7 @@ final class FromBinder {
             case FromNode.Table table -> {
                 if (table.alias() != null && !table.alias().columnNames().isEmpty()) {
                     context.getSchemaTracker().noteImplicitColumns(table);
+                    context.getImplicitReferences().noteColumnListUse();
                 }
                 yield applyAlias(bindRelation(table.name()), table.alias());
             }
@@ -72,7 +73,12 @@ final class FromBinder {
                 applyAlias(
                         new TableFunctionBinder(context, outer.createChild(lateralFields)).bindFunction(function),
                         function.alias());
-            case FromNode.Aliased aliased -> applyAlias(bindItem(aliased.input(), lateralFields), aliased.alias());
+            case FromNode.Aliased aliased -> {
+                if (!aliased.alias().columnNames().isEmpty()) {
+                    context.getImplicitReferences().noteColumnListUse();
+                }
+                yield applyAlias(bindItem(aliased.input(), lateralFields), aliased.alias());
+            }
             case FromNode.Join join -> {
                 Source left = bindItem(join.left(), lateralFields);
                 yield new JoinBinder(context, outer)
@@ -143,12 +149,15 @@ final class FromBinder {
         return new Source(projection.relation(), Scope.addOrigins(fields, query.origins()::get));
     }
 
-    static Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
+    Source applyAlias(Source source, FromNode.@Nullable Alias alias) {
         if (alias == null) {
             return source;
         }
         List<Scope.Field> fields =
                 source.fields().stream().filter(field -> !field.qualifiedOnly()).toList();
+        if (!alias.columnNames().isEmpty()) {
+            context.notePositionalUse(fields.stream().map(Scope.Field::column).toList());
+        }
         List<String> names =
                 renameColumns(fields.stream().map(Scope.Field::name).toList(), alias.columnNames());
         if (names.size() > fields.size()) {

@@ -69,6 +69,7 @@ final class JoinBinder {
         }
         if (join.natural()) {
             context.getSchemaTracker().noteImplicitColumns(join);
+            context.getImplicitReferences().noteColumnListUse();
         }
         List<String> names = join.natural()
                 ? getNames(left).stream().filter(getNames(right)::contains).toList()

@@ -176,6 +176,12 @@ final class Scope {
         return !findOwnFields(null, name).isEmpty();
     }
 
+    /** Returns whether any query level has a column called {@code name} that is not {@code value}. */
+    boolean hasOtherColumn(String name, Expression value) {
+        return findOwnFields(null, name).stream().anyMatch(field -> !field.column().equals(value))
+                || (parent != null && parent.hasOtherColumn(name, value));
+    }
+
     /** Returns whether a column called {@code name} hides a column of an outer query level, or a relation. */
     boolean hasShadowedColumn(String name) {
         int levelCount = 0;

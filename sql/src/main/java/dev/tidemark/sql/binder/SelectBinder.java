@@ -125,6 +125,7 @@ final class SelectBinder {
     }
 
     private void applyDistinct() {
+        context.notePositionalUse(outputs);
         List<Expression> keys = Relations.mapAll(outputs, context::resolveUnknown);
         Projection projection = context.getPlanning().materialize(deferred.attachColumns(relation, keys), keys);
         order = AggregateCall.mapOrder(order, key -> {

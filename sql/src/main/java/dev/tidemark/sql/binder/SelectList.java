@@ -65,15 +65,25 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
                         clauseName + " position " + position + " is not in select list");
             }
             key = outputs.get(position.intValue() - 1);
-        } else if (node instanceof ExpressionNode.ColumnReference column
-                && column.relationName() == null
-                && !(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
-            key = findOutput(column.name(), clauseName);
+            binder.getContext().notePositionalUse(outputs.subList(0, position.intValue()));
+        } else if (node instanceof ExpressionNode.ColumnReference column && column.relationName() == null) {
+            binder.getContext()
+                    .getImplicitReferences()
+                    .noteName(column.name(), hasSeveralMeanings(column.name(), binder.getScope()));
+            if (!(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
+                key = findOutput(column.name(), clauseName);
+            }
         }
         if (key instanceof Expression.Column output) {
             binder.getContext().noteReference(output);
         }
         return binder.getContext().resolveUnknown(key != null ? key : findEqualOutput(binder.bind(node)));
+    }
+
+    /** Returns whether {@code name} belongs to an output and to another column of {@code scope}. */
+    private boolean hasSeveralMeanings(String name, Scope scope) {
+        int index = names.indexOf(name);
+        return index >= 0 && scope.hasOtherColumn(name, outputs.get(index));
     }
 
     /** A key that repeats the text of an output is that output, also if it is volatile. */

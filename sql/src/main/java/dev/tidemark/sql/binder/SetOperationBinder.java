@@ -40,6 +40,7 @@ final class SetOperationBinder {
                     SqlState.SYNTAX_ERROR,
                     "each " + operation.operator() + " query must have the same number of columns");
         }
+        inputs.forEach(input -> context.notePositionalUse(input.outputs()));
         List<List<Expression>> columns = new ArrayList<>();
         for (int position = 0; position < names.size(); position++) {
             int column = position;

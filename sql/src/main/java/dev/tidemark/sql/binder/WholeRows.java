@@ -58,7 +58,11 @@ final class WholeRows {
 
     private @Nullable List<Scope.Field> findFields(ExpressionNode node, boolean readsColumns) {
         List<Scope.Field> fields = binder.getScope().findWholeRow(node);
+        if (fields != null && node instanceof ExpressionNode.ColumnReference reference) {
+            binder.getContext().getImplicitReferences().noteName(reference.name(), false);
+        }
         if (fields != null && readsColumns) {
+            binder.getContext().getImplicitReferences().noteColumnListUse();
             binder.getContext().getSchemaTracker().noteWholeRow(fields);
             fields.forEach(field -> binder.getContext().noteReference(field.column()));
         }

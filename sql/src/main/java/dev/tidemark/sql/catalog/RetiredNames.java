@@ -130,6 +130,21 @@ public final class RetiredNames {
         return names;
     }
 
+    /** Returns whether {@code table} has no column {@code name}, but had one within the retained history. */
+    public static boolean isRemovedColumn(Catalog catalog, TableDefinition table, String name) {
+        return catalog.retiredNames().containsKey(new Name(table.id(), name)) && findPosition(table, name) < 0;
+    }
+
+    /** Returns whether the column {@code name} of {@code table} was added, or given its type, within the retained history. */
+    public static boolean isAddedColumn(Catalog catalog, TableDefinition table, String name) {
+        int position = findPosition(table, name);
+        return position >= 0 && catalog.retiredNames().containsKey(toDefinitionName(table.id(), position));
+    }
+
+    private static int findPosition(TableDefinition table, String columnName) {
+        return Lists.transform(table.columns(), ColumnDefinition::name).indexOf(columnName);
+    }
+
     /** Throws {@code errorState} if a relation or column in {@code namedColumns}, which holds positions by relation id, had another meaning at {@code timestamp}. */
     public static void checkUnchangedSince(
             Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp, SqlState errorState) {

@@ -181,7 +181,7 @@ final class ViewReplanner {
         }
         refineClosestBinding(names);
         Candidate closest = selectCandidate(names, proposals.isEmpty());
-        if (closest != null && (closest.isExact() || computesStoredRows(closest.view()))) {
+        if (closest != null && (closest.isExact() || (!mayLackSortKeys() && computesStoredRows(closest.view())))) {
             return closest;
         }
         // Terms can rank a wrong reading as close as the one that computes the stored rows.
@@ -190,10 +190,24 @@ final class ViewReplanner {
         if (!reorderedCandidates.isEmpty()) {
             return selectReorderedCandidate(names);
         }
-        if (closest == null) {
+        if (closest == null || (mayLackSortKeys() && !isOnlyReading(names, closest))) {
             throw refusal;
         }
         return closest;
+    }
+
+    /** Release 0.2.0 removed most sorts from the plans that it stored, and recorded no named columns. */
+    private boolean mayLackSortKeys() {
+        return stored.namedColumns() == null
+                && StatementParser.listNames(stored.queryText()).contains("order");
+    }
+
+    /** Returns whether no other assignment of the names that the stored plan confirms equally yields another plan. */
+    private boolean isOnlyReading(FormerNames names, Candidate reading) {
+        return tryAlternatives(names, reading.proposal())
+                && haveSamePlan(allCandidates.stream()
+                        .filter(other -> MOST_USES_FIRST.compare(other, reading) == 0)
+                        .toList());
     }
 
     private boolean computesStoredRows(ViewDefinition view) {

@@ -56,6 +56,12 @@ final class DataStatementPlanner {
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
         Map<Integer, Set<Integer>> namedColumns = context.getNamedColumns();
+        namedColumns.forEach((id, positions) -> {
+            if (context.getCatalog().tables().get(id) instanceof TableDefinition table
+                    && context.getImplicitReferences().dependsOnColumnList(context.getCatalog(), table)) {
+                positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION);
+            }
+        });
         if (action instanceof Action.Subscribe subscribe) {
             // Its retractions must match rows that were sent under an earlier catalog.
             if (!subscribe.snapshot() && subscribe.dependsOnColumnLists()) {

@@ -287,17 +287,27 @@ class ViewUpgradeTest {
         assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
     }
 
-    /** Expected to fail (K96): nothing stored tells which column had the name {@code cost}. The outer assertion requires a refusal. */
-    @Test
-    void addsASortByARenamedColumnThatThePlanLacksIsExpectedToFail() {
-        String definition = "SELECT price FROM items";
+    /** Nothing stored tells which column had the name {@code cost}. A fix also changes the plan of the last select list. */
+    @ParameterizedTest
+    @ValueSource(strings = {"price", "*", "price, 'true'::text AS flag"})
+    void refusesASortByAColumnThatTheSelectListDoesNotName(String selectList) {
+        String definition = "SELECT " + selectList + " FROM items";
         PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
 
-        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY cost"));
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY cost").replace("'true'", "true::name"));
 
-        assertThatThrownBy(() ->
-                        assertThat(findView(fixture, "plain").planningError()).isNull())
-                .hasMessageContaining("cannot be inferred");
+        assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
+    }
+
+    @Test
+    void addsASortByAColumnOfTheSelectList() {
+        String definition = "SELECT id, price FROM items";
+        PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
+        PlannerFixture expected = createViews(definition + " ORDER BY price").applyDdl(EXCHANGE_OF_NAMES);
+
+        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY price"));
+
+        assertThat(fixture.explainStatement("TABLE plain")).isEqualTo(expected.explainStatement("TABLE plain"));
     }
 
     /** A plan of 0.2.0 can read columns that its text does not name. Taking one of them for {@code id} would explain that. */

@@ -1,5 +1,13 @@
 package dev.tidemark.systemtests.commit;
 
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+import org.postgresql.PGConnection;
+
+import org.jspecify.annotations.Nullable;
+
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +97,72 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
                 assertThat(listRows(session, statement)).isNotEmpty();
             }
         }
+    }
+
+    /** Each query still binds after the DDL, and would return other rows. The last column names a change that it ignores. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT (SELECT count(*) FROM docks WHERE note = 0) FROM new_docks                   | DROP note           | DROP load CASCADE
+            SELECT (SELECT count(*) FROM (TABLE docks) d WHERE note = 0) FROM new_docks         | RENAME note TO memo | ADD lanes int
+            SELECT (SELECT count(*) FROM docks WHERE lanes = 1) FROM (SELECT 1 AS lanes) l      | ADD lanes int       | ADD bays int
+            SELECT door AS note, count(*) FROM docks GROUP BY note, door                        | RENAME note TO memo | ADD lanes int
+            SELECT door AS lanes, count(*) FROM docks GROUP BY lanes, door                      | ADD lanes int       | DROP note
+            SELECT d.* FROM docks d, (SELECT 1 AS lanes) l ORDER BY lanes                       | ADD lanes int       |
+            SELECT count(note) FROM docks note                                                  | DROP note           | ADD lanes int
+            SELECT count(*) FROM docks NATURAL JOIN (SELECT 1 AS note) n                        | DROP note           |
+            SELECT count(*) FROM docks NATURAL JOIN (SELECT 1 AS lanes) l                       | ADD lanes int       |
+            SELECT b FROM docks AS d (a, b)                                                     | DROP load CASCADE   |
+            WITH d (a, b) AS (TABLE docks) SELECT b FROM d                                      | DROP load CASCADE   |
+            SELECT count(*) FROM (SELECT DISTINCT * FROM docks) d                               | DROP note           |
+            SELECT count(*) FROM (TABLE docks UNION TABLE docks) d                              | DROP note           |
+            SELECT id FROM (SELECT * FROM docks ORDER BY 2 LIMIT 1) d                           | DROP load CASCADE   |
+            SELECT to_jsonb(docks) FROM docks                                                   | DROP note           |
+            """)
+    void textThatDependsOnOtherColumnsIsRefusedBeforeTheirChange(String query, String change, @Nullable String unrelatedChange)
+            throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            String pastQuery = query + " AS OF " + other.unwrap(PGConnection.class).getParameterStatus("tidemark.commit_timestamp");
+            beginTransaction(session);
+            List<List<String>> expectedRows = listRows(session, query);
+            if (unrelatedChange != null) {
+                executeAll(other, "ALTER TABLE docks " + unrelatedChange);
+                assertThat(listRows(session, query)).containsExactlyInAnyOrderElementsOf(expectedRows);
+                assertThat(listRows(other, pastQuery)).containsExactlyInAnyOrderElementsOf(expectedRows);
+            }
+            executeAll(other, "ALTER TABLE docks " + change);
+
+            assertSqlState(() -> listRows(session, query), "40001");
+            assertSqlState(() -> listRows(other, pastQuery), "72000");
+            assertThat(listRows(other, query)).isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT to_regclass('old_docks')                      | CREATE TABLE old_docks (id int)
+            VALUES (to_regclass(lower('OLD_DOCKS')) IS NULL)     | CREATE TABLE old_docks (id int)
+            SELECT to_regclass(n) FROM unnest('{new_docks}'::text[]) n | DROP TABLE new_docks
+            SELECT 'new_docks'::regclass                         | ALTER TABLE new_docks RENAME TO old_docks
+            SELECT to_regclass('docks_door')                     | DROP INDEX docks_door
+            """)
+    void commitValidatesALookUpOfARelationWithoutATable(String query, String ddl) throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            executeAll(session, "BEGIN", query, "INSERT INTO docks (id) VALUES (8)");
+            executeAll(other, "ALTER TABLE new_docks ADD lanes int");
+            executeAll(session, "COMMIT", "BEGIN", query, "INSERT INTO docks (id) VALUES (9)");
+            executeAll(other, ddl);
+
+            assertSqlState(() -> executeAll(session, "COMMIT"), "40001");
+        }
+    }
+
+    private static void assertSqlState(ThrowingCallable call, String expectedState) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(expectedState));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.tidemark.systemtests.operations;
 
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,10 +72,13 @@ class UpgradedDefinitionsTest {
 
     /** Release 0.2.0 stored the view's plan without its ORDER BY. */
     @Test
-    void viewKeepsItsSortColumnAfterAnExchangeOfNames() throws Exception {
-        String ids = queryText(connection, "TABLE parcels_by_cost");
+    void viewWhoseSortColumnIsUnknownIsRefusedUntilItIsCreatedAgain() throws Exception {
+        assertThatThrownBy(() -> queryText(connection, "TABLE parcels_by_cost"))
+                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
 
-        expectFailure("K420", () -> assertThat(ids).isEqualTo("1, 2"));
+        executeAll(connection, "DROP VIEW parcels_by_cost", "CREATE VIEW parcels_by_cost AS SELECT id FROM parcels ORDER BY weight");
+
+        assertThat(queryText(connection, "TABLE parcels_by_cost")).isEqualTo("1, 2");
     }
 
     /** Release 0.2.0 stored only the rounded value. */

@@ -222,7 +222,9 @@ class CatalogChangeTest extends ThreeNodeFixture {
         executeAll(migrator, "ALTER TABLE racks DROP lane, ADD dock int DEFAULT 4");
         String range = " AS OF " + earlierTimestamp + " UP TO " + readLatestTimestamp(session);
         assertFails("SUBSCRIBE (" + query + ") WITH (snapshot false)" + range, "72000");
-        assertThat(listRows(session, "SUBSCRIBE (" + query + ")" + range)).hasSameSizeAs(listRows(session, query));
+        assertFails("SUBSCRIBE (" + query + ")" + range, "72000");
+        assertThat(listRows(session, "SUBSCRIBE (%s) AS OF %d UP TO %<d".formatted(query, readLatestTimestamp(session))))
+                .hasSameSizeAs(listRows(session, query));
         assertFails("SUBSCRIBE racks WITH (snapshot false)" + range, "72000");
         assertThat(listRows(session, "SUBSCRIBE (SELECT id, depth FROM racks) WITH (snapshot false)" + range))
                 .isEmpty();
