@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidemark</groupId>
   <artifactId>tidemark</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A streaming SQL database cluster with optimistic, incrementally retried writes.</description>
   <modules>
@@ -15,6 +15,7 @@
     <module>commit</module>
     <module>worker</module>
     <module>gateway</module>
+    <module>upgrade</module>
     <module>server</module>
     <module>workload</module>
     <module>system-tests</module>
@@ -96,6 +97,18 @@
         <version>${project.version}</version>
         <type>test-jar</type>
         <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-sql</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-upgrade</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tidemark</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidemark-server</artifactId>
   <description>Node assembly, configuration and cluster commands.</description>
@@ -16,6 +16,10 @@
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-upgrade</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

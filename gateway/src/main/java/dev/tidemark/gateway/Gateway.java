@@ -12,7 +12,6 @@ import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.session.ConnectionTask;
 import dev.tidemark.gateway.session.GatewayServices;
-import dev.tidemark.gateway.view.UniqueKeyRepair;
 import dev.tidemark.gateway.view.ViewMaintenance;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.log.LeaderClient;
@@ -24,6 +23,7 @@ import dev.tidemark.transport.loop.CarrierLoop;
 import dev.tidemark.transport.loop.CarrierLoopGroup;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -70,7 +70,6 @@ public final class Gateway implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Channel listener;
     private final ViewMaintenance viewMaintenance;
-    private final UniqueKeyRepair uniqueKeyRepair;
 
     private Gateway(
             int nodeId,
@@ -91,12 +90,7 @@ public final class Gateway implements AutoCloseable {
         this.listener = binding.channel();
         Gauge.builder("tidemark.gateway.carriers", eventLoops, CarrierLoopGroup::getCarrierCount)
                 .register(meters);
-        this.viewMaintenance = ViewMaintenance.start(
-                nodeId,
-                services.coordinator(),
-                new SystemCatalog(services.systemRelations().getObjects()),
-                meters);
-        this.uniqueKeyRepair = UniqueKeyRepair.start(services.coordinator());
+        this.viewMaintenance = ViewMaintenance.start(nodeId, services.coordinator(), meters);
     }
 
     /** Listens at once. Until the cluster is available, connections are refused with 57P03. */
@@ -193,6 +187,22 @@ public final class Gateway implements AutoCloseable {
         }
     }
 
+    public SystemCatalog getSystemCatalog() {
+        return new SystemCatalog(services.systemRelations().getObjects());
+    }
+
+    /** Returns the definitions of the system relations, for a process that plans views but runs no gateway. */
+    public static SystemCatalog createSystemCatalog(Coordinator coordinator, Transport transport, LeaderClient leader) {
+        try (SessionRegistry registry = new SessionRegistry(0, 1, new SimpleMeterRegistry())) {
+            return new SystemCatalog(SystemRelations.create(
+                            coordinator,
+                            new SessionDirectory(registry, transport, coordinator::getTopology),
+                            leader,
+                            new UserDirectory(GatewayOptions.DEFAULT_USER, false, () -> ""))
+                    .getObjects());
+        }
+    }
+
     public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
@@ -204,7 +214,6 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         viewMaintenance.close();
-        uniqueKeyRepair.close();
         listener.close().awaitUninterruptibly();
         endTask();
         services.registry().startDraining();

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.QueryEnvironment;
-import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
@@ -195,16 +194,6 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     @Override
     public HistoryHold holdHistory(long timestamp) {
         throw SqlException.createUnsupported("holding the fake's history");
-    }
-
-    @Override
-    public int readDataVersion(Cancellation cancellation) {
-        return ControlRecord.DataUpgraded.UNIQUE_KEYS_VERIFIED;
-    }
-
-    @Override
-    public void raiseDataVersion(int version, Cancellation cancellation) {
-        throw new UnsupportedOperationException("the data version is already the latest");
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ModuleOrderTest {
     private static final List<String> PRODUCT_MODULES =
-            List.of("core", "sql", "dataflow", "transport", "log", "commit", "worker", "gateway", "server");
+            List.of("core", "sql", "dataflow", "transport", "log", "commit", "worker", "gateway", "upgrade", "server");
 
     @Test
     void modulesDependOnlyOnEarlierModules() {

@@ -1,6 +1,7 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.VersionRange;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,7 @@ final class ClientConnection {
 
     private final NodeAddress target;
     private final NodeAddress route;
-    private final Preamble preamble;
+    private final Supplier<Preamble> preamble;
     private final @Nullable MutualTls tls;
     private final Bootstrap bootstrap;
     private final EventLoop eventLoop;
@@ -62,11 +64,12 @@ final class ClientConnection {
             Lane lane,
             boolean isRemote,
             PeerOptions options,
+            Supplier<VersionRange> versions,
             Bootstrap template,
             EventLoop eventLoop,
             LongAdder sentBytes) {
         this.target = target;
-        this.preamble = Preamble.create(options, lane);
+        this.preamble = () -> Preamble.create(options, versions.get(), lane);
         this.tls = options.tls();
         this.route = options.routes().getOrDefault(target, target);
         this.eventLoop = eventLoop;
@@ -161,7 +164,7 @@ final class ClientConnection {
         connecting.addListener(result -> {
             if (result.isSuccess()) {
                 created.closeFuture().addListener(closed -> forgetChannel(created));
-                created.writeAndFlush(preamble.encode());
+                created.writeAndFlush(preamble.get().encode());
             } else {
                 close(created, "cannot connect: " + result.cause().getMessage());
             }
@@ -177,7 +180,7 @@ final class ClientConnection {
     }
 
     private void acceptPreamble(Channel created, Preamble peer) {
-        String incompatibility = preamble.findIncompatibility(peer);
+        String incompatibility = preamble.get().findIncompatibility(peer);
         if (incompatibility != null) {
             close(created, incompatibility);
             return;

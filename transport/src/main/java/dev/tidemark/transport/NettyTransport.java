@@ -1,5 +1,6 @@
 package dev.tidemark.transport;
 
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.transport.loop.CarrierLoop;
 import dev.tidemark.transport.loop.CarrierLoopGroup;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -42,6 +43,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     private final NodeAddress localAddress;
     private final PeerOptions options;
+    private volatile VersionRange versions = VersionRange.SUPPORTED;
     private final HandlerRegistry registry = new HandlerRegistry();
     private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
     private final HashedWheelTimer timer = new HashedWheelTimer(
@@ -104,6 +106,11 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
      */
     public void bindToLog(String logId) {
         registry.bindToLog(logId);
+    }
+
+    /** Refuses new connections with peers that lack {@code clusterVersion}. Throws if this release lacks it. One thread calls it. */
+    public void requireVersion(int clusterVersion) {
+        versions = versions.startAt(clusterVersion);
     }
 
     /** Returns the event loops of the interactive lane, which stop when the transport closes. */
@@ -183,6 +190,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                         lane,
                                         isRemote,
                                         options,
+                                        () -> versions,
                                         clientTemplate,
                                         callerLoop != null
                                                 ? callerLoop
@@ -201,7 +209,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     private void acceptConnection(Channel channel, Preamble peer) {
-        Preamble own = Preamble.create(options, peer.lane());
+        Preamble own = Preamble.create(options, versions, peer.lane());
         MutualTls tls = options.tls();
         if (own.findIncompatibility(peer) != null) {
             channel.writeAndFlush(own.encode()).addListener(ChannelFutureListener.CLOSE);

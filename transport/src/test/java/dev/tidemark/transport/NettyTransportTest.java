@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.VersionRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -158,10 +160,34 @@ class NettyTransportTest {
 
     @Test
     void closesConnectionsOfOtherProtocolsAndVersions() throws IOException {
-        byte[] otherVersion = ByteBufUtil.getBytes(new Preamble(99, 0, false, Lane.CONTROL).encode());
+        byte[] otherVersion =
+                ByteBufUtil.getBytes(new Preamble(new VersionRange(99, 99), 0, false, Lane.CONTROL).encode());
         assertThat(readUntilClosed(otherVersion)).hasSameSizeAs(otherVersion).isNotEqualTo(otherVersion);
         assertThat(readUntilClosed("GET / HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8)))
                 .isEmpty();
+    }
+
+    @Test
+    void acceptsExactlyThePeersWhoseVersionsOverlap() {
+        Preamble own = new Preamble(new VersionRange(6, 7), 0, false, Lane.CONTROL);
+        for (int min = 0; min < 10; min++) {
+            for (int max = min; max < 10; max++) {
+                List<Preamble> received = new ArrayList<>();
+                new EmbeddedChannel(new Preamble.Decoder(received::add))
+                        .writeInbound(new Preamble(new VersionRange(min, max), 0, false, Lane.CONTROL).encode());
+                assertThat(own.findIncompatibility(received.getFirst()) == null)
+                        .as("%d to %d", min, max)
+                        .isEqualTo(min <= 7 && max >= 6);
+            }
+        }
+    }
+
+    @Test
+    void refusesAClusterVersionAboveItsOwn() {
+        server.requireVersion(VersionRange.SUPPORTED.max());
+        assertThatThrownBy(() -> server.requireVersion(VersionRange.SUPPORTED.max() + 1))
+                .hasMessageContaining("install a later release");
+        assertThat(new VersionRange(5, 7).startAt(6)).isEqualTo(new VersionRange(6, 7));
     }
 
     @Test

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
  * @param fencedSessionStart no session that started before this timestamp may write; this stands for the fences that
  *     {@code fencedSessionIds} has evicted
- * @param dataVersion see {@link ControlRecord.DataUpgraded}
+ * @param dataVersion the last {@link ControlRecord.DataUpgraded}. Later upgrades raise {@link Catalog#clusterVersion} instead.
  */
 public record ClusterState(
         long lastTimestamp,
@@ -159,7 +159,9 @@ public record ClusterState(
 
         void apply(ControlRecord record) {
             switch (record) {
-                case ControlRecord.CatalogChanged(Catalog newCatalog) -> catalog = newCatalog;
+                case ControlRecord.CatalogChanged(Catalog newCatalog) ->
+                    catalog = newCatalog.withClusterVersion(
+                            Math.max(catalog.clusterVersion(), newCatalog.clusterVersion()));
                 case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;
                 case ControlRecord.RetentionAdvanced retention -> {
                     since = Math.max(since, retention.since());

@@ -122,7 +122,8 @@ public final class ClusterController {
                 Math.min(truncationTimestamp, heartbeat.logTimestamp()),
                 available,
                 log.getReplicas().contains(heartbeat.node().address()),
-                collectLogTimestamps(topology, lastTimestamp));
+                collectLogTimestamps(topology, lastTimestamp),
+                log.getState().catalog().clusterVersion());
     }
 
     /** The leader's own {@code lastTimestamp} is current, so a worker retains a checkpoint before this replica is truncated up to it. */

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.core.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param topologyVersion the version of the topology that the node knows
  * @param workerTopologyVersion the version that its worker has stored, which may be one that the log has lost
  * @param logTimestamp the last timestamp that its log replica has applied, or 0 if it has none
+ * @param supportedVersions the cluster versions of its release
  */
 public record Heartbeat(
         Topology.Node node,
@@ -20,8 +22,20 @@ public record Heartbeat(
         long workerTopologyVersion,
         List<PartitionStatus> partitions,
         @Nullable GatewayStatus gateway,
-        long logTimestamp) {
+        long logTimestamp,
+        VersionRange supportedVersions) {
     public static final long INTERVAL_MILLIS = 200;
+
+    /** Creates the heartbeat of a node of this release. */
+    public Heartbeat(
+            Topology.Node node,
+            long topologyVersion,
+            long workerTopologyVersion,
+            List<PartitionStatus> partitions,
+            @Nullable GatewayStatus gateway,
+            long logTimestamp) {
+        this(node, topologyVersion, workerTopologyVersion, partitions, gateway, logTimestamp, VersionRange.SUPPORTED);
+    }
 
     public Optional<PartitionStatus> findPartition(int partition) {
         return partitions.stream()
@@ -30,7 +44,8 @@ public record Heartbeat(
     }
 
     Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
-        return new Heartbeat(node, topologyVersion, workerTopologyVersion, newPartitions, gateway, logTimestamp);
+        return new Heartbeat(
+                node, topologyVersion, workerTopologyVersion, newPartitions, gateway, logTimestamp, supportedVersions);
     }
 
     /**
@@ -51,5 +66,6 @@ public record Heartbeat(
             long truncationTimestamp,
             boolean available,
             boolean isLogReplica,
-            Map<Integer, Long> logTimestampsByNodeId) {}
+            Map<Integer, Long> logTimestampsByNodeId,
+            int clusterVersion) {}
 }

@@ -92,11 +92,6 @@ public sealed interface TransactionId {
             return createNumbered(numbered.text(), numbered.number() - (numbered.number() - 1) % BLOCK_SIZE);
         }
 
-        /** Returns the key in the table of permanent outcomes under which releases up to 0.2.0 stored a timed id too. */
-        public Bytes encodeUntimedKey() {
-            return KeyCodec.encodeRow(Row.of(text, 0L));
-        }
-
         /** The prefix of a timed id becomes a negative sequence, which saves an outcome 29 bytes. */
         private Row createKeyColumns() {
             OptionalLong timeMicros = parseTimeMicros();

@@ -18,7 +18,6 @@ public sealed interface SequencerRequest
                 SequencerRequest.ClaimRows,
                 SequencerRequest.AppendChunk,
                 SequencerRequest.AllocateSequence,
-                SequencerRequest.ReadDataVersion,
                 SequencerRequest.Propose,
                 SequencerRequest.LeaseRows,
                 SequencerRequest.ReadLease {
@@ -55,9 +54,6 @@ public sealed interface SequencerRequest
 
     /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
     record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}
-
-    /** Asks for the version of the last {@link ControlRecord.DataUpgraded}, which is the value of the response. */
-    record ReadDataVersion() implements SequencerRequest {}
 
     /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
     record Propose(ControlRecord record) implements SequencerRequest {}

@@ -102,9 +102,6 @@ public final class Sequencer {
         this.locks = locks;
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
-        if (state.dataVersion() == 0) {
-            entryWriter.appendControl(DataUpgrade.createFirstRecord(state.catalog()));
-        }
     }
 
     /** Orders {@code request}. {@code recipient} is completed through a later {@link Batch}. */
@@ -127,12 +124,6 @@ public final class Sequencer {
                 entryWriter.sendAfterCommit(recipient, stageCommits.recordClaim(claim));
             case SequencerRequest.AllocateSequence allocation ->
                 entryWriter.sendAfterCommit(recipient, allocateSequence(allocation));
-            case SequencerRequest.ReadDataVersion _ ->
-                entryWriter.sendAfterCommit(
-                        recipient,
-                        new Done(
-                                entryWriter.takeTimestamp(),
-                                entryWriter.getState().dataVersion()));
             case SequencerRequest.Propose(ControlRecord record) ->
                 entryWriter.sendAfterCommit(recipient, appendProposal(record));
             case SequencerRequest.ReadLease(long ownerId) ->
@@ -318,9 +309,6 @@ public final class Sequencer {
         ClusterState state = entryWriter.getState();
         if (request.catalogVersion() != state.catalog().version()) {
             return new SequencerResponse.CatalogMismatch();
-        }
-        if (DataUpgrade.mustWait(request, state)) {
-            return createMismatch(false, DataUpgrade.RETRY_DELAY_MICROS);
         }
         long absentTimestamp = 0;
         for (CommitRequest.TransactionEnd transaction : request.transactions()) {

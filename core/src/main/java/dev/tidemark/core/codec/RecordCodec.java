@@ -12,15 +12,23 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record as a bit mask of its non-null components followed by those components. A component that is absent
- * from the mask reads as null, zero or false, which is how data from before the component existed stays readable.
+ * from the mask reads as null, zero or false, which is how data from before the component existed stays readable. A component with
+ * {@link Since} is absent while it has that value, which is how a reader from before it existed can read new data.
  */
 final class RecordCodec implements Codec<Object> {
     private static final MethodHandle ADD_BIT = findStatic("addBit", long.class, long.class, long.class, Object.class);
+    private static final MethodHandle OMIT_DEFAULT =
+            findStatic("omitDefault", Object.class, Object.class, Object.class);
+    private static final Map<Class<?>, Object> EMPTY_COLLECTIONS =
+            Map.of(List.class, List.of(), Set.class, Set.of(), Map.class, Map.of());
     private static final MethodHandle WRITE_MASK = findStatic("writeMask", void.class, ByteWriter.class, long.class);
     private static final MethodHandle WRITE_COMPONENT =
             findStatic("writeComponent", void.class, Codec.class, ByteWriter.class, Object.class);
@@ -49,6 +57,11 @@ final class RecordCodec implements Codec<Object> {
                 accessors[index] =
                         lookup.unreflect(components[index].getAccessor()).asType(MethodType.genericMethodType(1));
                 defaults[index] = Defaults.defaultValue(types[index]);
+                if (components[index].isAnnotationPresent(Since.class)) {
+                    defaults[index] = EMPTY_COLLECTIONS.getOrDefault(types[index], defaults[index]);
+                    accessors[index] =
+                            MethodHandles.filterReturnValue(accessors[index], OMIT_DEFAULT.bindTo(defaults[index]));
+                }
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot derive a codec for " + type, e);
@@ -102,6 +115,10 @@ final class RecordCodec implements Codec<Object> {
                     components, MethodHandles.filterArguments(writeComponent, 1, accessors[index]));
         }
         return MethodHandles.foldArguments(components, MethodHandles.filterArguments(WRITE_MASK, 1, mask));
+    }
+
+    static @Nullable Object omitDefault(@Nullable Object defaultValue, @Nullable Object component) {
+        return Objects.equals(defaultValue, component) ? null : component;
     }
 
     static long addBit(long bit, long mask, @Nullable Object component) {

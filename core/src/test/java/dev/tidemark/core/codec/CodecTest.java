@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.TypeKind;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,12 @@ class CodecTest {
     record FirstVersion(String name) {}
 
     record SecondVersion(String name, int count, String comment) {}
+
+    record ExtendedVersion(
+            String name,
+            @Since(ClusterVersion.V0_5) long count,
+            @Since(ClusterVersion.V0_5) boolean isEnabled,
+            @Since(ClusterVersion.V0_5) List<String> labels) {}
 
     sealed interface BeforeRename {
         @Tag(1)
@@ -81,6 +88,23 @@ class CodecTest {
         assertThat(Codec.of(SecondVersion.class)
                         .decode(Codec.of(FirstVersion.class).encode(new FirstVersion("a"))))
                 .isEqualTo(new SecondVersion("a", 0, null));
+    }
+
+    @Test
+    void earlierReaderAcceptsAppendedComponentsOnlyWhileTheyHaveTheirDefaults() {
+        Codec<ExtendedVersion> codec = Codec.of(ExtendedVersion.class);
+        ExtendedVersion unused = new ExtendedVersion("a", 0, false, List.of());
+        assertThat(codec.encode(unused)).isEqualTo(Codec.of(FirstVersion.class).encode(new FirstVersion("a")));
+        assertThat(codec.decode(codec.encode(unused))).isEqualTo(unused);
+
+        for (ExtendedVersion used : List.of(
+                new ExtendedVersion("a", 1, false, List.of()),
+                new ExtendedVersion("a", 0, true, List.of()),
+                new ExtendedVersion("a", 0, false, List.of("b")))) {
+            assertThat(codec.decode(codec.encode(used))).isEqualTo(used);
+            assertThatThrownBy(() -> Codec.of(FirstVersion.class).decode(codec.encode(used)))
+                    .hasMessageContaining("newer format");
+        }
     }
 
     @Test

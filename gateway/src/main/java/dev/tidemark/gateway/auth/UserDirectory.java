@@ -32,13 +32,7 @@ public record UserDirectory(UserDefinition initialUser, boolean passwordRequired
 
     /** Returns {@code catalog} with the initial user in it, so that a statement can alter that user or add others. */
     public Catalog includeInitialUser(Catalog catalog) {
-        return new Catalog(
-                catalog.version(),
-                catalog.nextId(),
-                catalog.tables(),
-                catalog.views(),
-                includeInitialUser(catalog.users()),
-                catalog.settings());
+        return catalog.withUsersAndSettings(includeInitialUser(catalog.users()), catalog.settings());
     }
 
     /** Returns the users that the {@code stored} users of a catalog stand for, with no doubt about the initial password. */

@@ -82,7 +82,9 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public boolean isReady() {
-        return isNodeAccepted.getAsBoolean() && getTopology().getPartitionCount() > 0;
+        return isNodeAccepted.getAsBoolean()
+                && getTopology().getPartitionCount() > 0
+                && getCatalog().isUpgraded();
     }
 
     @Override
@@ -153,17 +155,9 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         return new ClusterOutcomeStore(services);
     }
 
-    @Override
-    public int readDataVersion(Cancellation cancellation) {
-        return Math.toIntExact(services.sequencer()
-                .sendRequest(new SequencerRequest.ReadDataVersion(), cancellation)
-                .value());
-    }
-
-    @Override
-    public void raiseDataVersion(int version, Cancellation cancellation) {
-        services.sequencer()
-                .sendRequest(new SequencerRequest.Propose(new ControlRecord.DataUpgraded(version)), cancellation);
+    /** Appends {@code record} to the log. It may be appended more than once. */
+    public void proposeRecord(ControlRecord record, Cancellation cancellation) {
+        services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
     }
 
     @Override

@@ -96,7 +96,9 @@ final class ClusterTransaction implements Transaction {
         ExecutablePlan plan = statement.planner().apply(catalog);
         // A view may read no table, and still be replaced.
         if (!state.getOptions().singleQuery()
-                && (plan.readsTables() || statement.looksUpRelations() || !statement.namedColumns().get().isEmpty())) {
+                && (plan.readsTables()
+                        || statement.looksUpRelations()
+                        || !statement.namedColumns().get().isEmpty())) {
             return runValidatedQuery(statement);
         }
         if (plan.readsTables()) {

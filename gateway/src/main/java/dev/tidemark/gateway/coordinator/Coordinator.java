@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's access to the cluster. Any thread may call any method; those that take a {@link Cancellation} block. */
 public interface Coordinator {
-    /** Returns whether the cluster has been reached and has a topology. */
+    /** Returns whether the cluster has been reached, has a topology and has been upgraded to this release. */
     boolean isReady();
 
     /** Returns a recent catalog, which can lack changes made through other gateways. */
@@ -56,12 +55,6 @@ public interface Coordinator {
     CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation);
 
     OutcomeStore getOutcomes();
-
-    /** Returns the version of the log's last {@link ControlRecord.DataUpgraded}. */
-    int readDataVersion(Cancellation cancellation);
-
-    /** Appends a {@link ControlRecord.DataUpgraded} with {@code version}. */
-    void raiseDataVersion(int version, Cancellation cancellation);
 
     /** Returns the stored tables. The caller must hold the history that it reads. */
     ClusterSource openSource(Cancellation cancellation);

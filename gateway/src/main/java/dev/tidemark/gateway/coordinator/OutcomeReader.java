@@ -62,11 +62,6 @@ final class OutcomeReader {
             }
             for (TransactionId.Request rowId : listRowIds(request)) {
                 addKey.accept(id.getOutcomeTable(), rowId.encodeKey());
-                if (!id.isPermanent()
-                        && services.snapshots()
-                                .mayPrecedeUpgrade(id.parseTimeMicros().orElseThrow())) {
-                    addKey.accept(SystemTables.PERMANENT_OUTCOMES, rowId.encodeUntimedKey());
-                }
             }
         }
         keysByTableId.forEach((tableId, keys) -> cursors.add(readKeys(tableId, keys)));

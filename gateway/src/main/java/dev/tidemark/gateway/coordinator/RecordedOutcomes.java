@@ -83,7 +83,7 @@ final class RecordedOutcomes {
                 clusterSnapshot.outcomeHorizon().maxEarlyIdTime());
         for (TransactionId id : requestIds) {
             long idTime = id.parseTimeMicros().orElse(0);
-            if (idTime <= minIdTime || services.snapshots().mayPrecedeUpgrade(idTime)) {
+            if (idTime <= minIdTime) {
                 return false;
             }
         }

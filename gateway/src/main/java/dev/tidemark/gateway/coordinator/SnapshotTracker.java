@@ -29,9 +29,6 @@ final class SnapshotTracker implements AutoCloseable {
             new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
-    /** An upgrade restarts every node, so this is the timestamp of the first view, or 0 if the cluster was still empty. */
-    private volatile long maxUpgradeTimestamp = Long.MAX_VALUE;
-
     private boolean callInFlight;
     /** Completed by the call after the one in flight, which may have started before its callers did. */
     private @Nullable CompletableFuture<ClusterSnapshot> nextRefresh;
@@ -48,11 +45,6 @@ final class SnapshotTracker implements AutoCloseable {
 
     ClusterSnapshot getSnapshot() {
         return Objects.requireNonNull(view.get());
-    }
-
-    /** Returns whether a release that stored timed ids like permanent ones may have committed one with the time {@code idTime}. */
-    boolean mayPrecedeUpgrade(long idTime) {
-        return idTime - OutcomeHorizon.MAX_ID_LEAD_MICROS < maxUpgradeTimestamp;
     }
 
     /** Returns a view that includes everything committed before the call. */
@@ -122,9 +114,6 @@ final class SnapshotTracker implements AutoCloseable {
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),
                 Objects.requireNonNullElse(response.topology(), known.topology()),
                 response.outcomeHorizon());
-        if (maxUpgradeTimestamp == Long.MAX_VALUE) {
-            maxUpgradeTimestamp = received.catalog().version() == Catalog.INITIAL.version() ? 0 : received.timestamp();
-        }
         // A later timestamp was observed under the known catalog, so the catalog has not changed in between.
         view.updateAndGet(current ->
                 current.timestamp() > received.timestamp() ? received.withTimestamp(current.timestamp()) : received);

@@ -1,15 +1,13 @@
 package dev.tidemark.gateway.plan;
 
-import dev.tidemark.sql.plan.Plans;
-
-import dev.tidemark.sql.plan.Plan;
-
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.PlanFootprint;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.function.ExpressionCompiler;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
@@ -87,7 +85,8 @@ public record CompiledStatement(
         return planned.dependsOnCatalog()
                 && planned.namedColumns().isEmpty()
                 && executables.stream()
-                        .noneMatch(plan -> Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance));
+                        .noneMatch(
+                                plan -> Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance));
     }
 
     /** Returns the size of the plans, in which views and {@code *} are expanded. */

@@ -10,7 +10,6 @@ import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.StartupOptions;
-import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageReader;
@@ -103,7 +102,7 @@ final class Handshake {
         activity.startTerminationTimer(TIMEOUT_MILLIS, UNAVAILABLE);
         Thread timer = Thread.startVirtualThread(this::terminateAfterCatalogTimeout);
         try {
-            return CatalogUpgrader.awaitUpgradedCatalog(services.coordinator(), activity.getCancellation());
+            return services.coordinator().refreshCatalog(activity.getCancellation());
         } finally {
             timer.interrupt();
         }

@@ -9,7 +9,6 @@ import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.transaction.SessionResources;
 import dev.tidemark.gateway.transaction.TransactionMachine;
-import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
@@ -271,8 +270,8 @@ final class StatementPreparer {
         try {
             return planner.apply(catalog);
         } catch (SqlException e) {
-            Catalog latest = CatalogUpgrader.awaitUpgradedCatalog(
-                    resources.coordinator(), resources.activity().getCancellation());
+            Catalog latest =
+                    resources.coordinator().refreshCatalog(resources.activity().getCancellation());
             SqlException failure = e;
             if (latest.version() != catalog.version()) {
                 try {

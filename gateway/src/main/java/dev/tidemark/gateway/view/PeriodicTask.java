@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Repeats an action on its own thread until it is closed. A failure is logged, and the action tried again. */
-final class PeriodicTask implements AutoCloseable {
+public final class PeriodicTask implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
 
@@ -19,16 +19,16 @@ final class PeriodicTask implements AutoCloseable {
     private final Cancellation cancellation = new Cancellation();
     private final CountDownLatch closed = new CountDownLatch(1);
 
-    PeriodicTask(String name) {
+    public PeriodicTask(String name) {
         this.name = name;
     }
 
     /** Returns what the action must pass to its blocking calls. */
-    Cancellation getCancellation() {
+    public Cancellation getCancellation() {
         return cancellation;
     }
 
-    void start(Duration delay, Runnable action, Runnable cleanUp) {
+    public void start(Duration delay, Runnable action, Runnable cleanUp) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 Duration nextDelay = Duration.ZERO;

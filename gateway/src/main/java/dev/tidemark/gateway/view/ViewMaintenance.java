@@ -5,7 +5,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.coordinator.Coordinator;
-import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -45,7 +44,6 @@ public final class ViewMaintenance implements AutoCloseable {
     private record RunningCopy(CopyMaintainer maintainer, PeriodicTask task) {}
 
     private final Coordinator coordinator;
-    private final SystemCatalog systemCatalog;
     private final MeterRegistry meters;
     private final PeriodicTask task = new PeriodicTask("view-assignment");
     private final Cancellation cancellation = task.getCancellation();
@@ -61,18 +59,16 @@ public final class ViewMaintenance implements AutoCloseable {
     private long cleanedVersion = -1;
     private volatile long latestTimestamp;
 
-    private ViewMaintenance(int nodeId, Coordinator coordinator, SystemCatalog systemCatalog, MeterRegistry meters) {
+    private ViewMaintenance(int nodeId, Coordinator coordinator, MeterRegistry meters) {
         this.heartbeatKey = -1 - nodeId;
         this.coordinator = coordinator;
-        this.systemCatalog = systemCatalog;
         this.meters = meters;
         this.writer = new ProgressWriter(coordinator, cancellation);
     }
 
     /** Starts in the background; it does not wait for the cluster. */
-    public static ViewMaintenance start(
-            int nodeId, Coordinator coordinator, SystemCatalog systemCatalog, MeterRegistry meters) {
-        ViewMaintenance maintenance = new ViewMaintenance(nodeId, coordinator, systemCatalog, meters);
+    public static ViewMaintenance start(int nodeId, Coordinator coordinator, MeterRegistry meters) {
+        ViewMaintenance maintenance = new ViewMaintenance(nodeId, coordinator, meters);
         meters.gauge("tidemark.view.lag.seconds", maintenance, ViewMaintenance::getLagSeconds);
         meters.gauge("tidemark.view.maintained.copies", maintenance.runningCopies, Map::size);
         meters.counter(CopyMaintainer.BUILDS_METRIC);
@@ -90,11 +86,10 @@ public final class ViewMaintenance implements AutoCloseable {
     }
 
     private void reconcileCopies() {
-        Catalog catalog = coordinator.getCatalog();
-        if (catalog.hasOutdatedViews()) {
-            CatalogUpgrader.upgradeCatalog(catalog, systemCatalog, coordinator, cancellation);
+        if (!coordinator.isReady()) {
             return;
         }
+        Catalog catalog = coordinator.getCatalog();
         List<ViewFragment> fragments = catalog.views().values().stream()
                 .flatMap(view -> view.listFragments().stream())
                 .filter(fragment -> !fragment.local())

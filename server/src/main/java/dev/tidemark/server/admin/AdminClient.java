@@ -11,6 +11,7 @@ import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.Gateway;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.server.config.NodeConfig;
@@ -18,6 +19,7 @@ import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.server.support.Polling;
+import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NettyTransport;
@@ -136,6 +138,11 @@ public final class AdminClient implements AutoCloseable {
                 LEASE_RENEWAL_MILLIS,
                 TimeUnit.MILLISECONDS);
         return coordinator;
+    }
+
+    /** Call it at most once. */
+    public SystemCatalog createSystemCatalog(ClusterCoordinator coordinator) {
+        return Gateway.createSystemCatalog(coordinator, transport, leader);
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {

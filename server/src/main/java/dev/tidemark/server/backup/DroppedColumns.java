@@ -42,8 +42,7 @@ final class DroppedColumns {
             }
             return table.withColumns(columns);
         });
-        return new Catalog(
-                catalog.version(), catalog.nextId(), tables, catalog.views(), catalog.users(), catalog.settings());
+        return catalog.withDefinitions(catalog.nextId(), tables, catalog.views());
     }
 
     /** The only other hidden column of a user's table is its row id, which is its primary key. */

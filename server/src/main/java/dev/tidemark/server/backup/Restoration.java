@@ -6,7 +6,6 @@ import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
-import dev.tidemark.gateway.view.CatalogUpgrader;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.Catalog;
@@ -49,7 +48,8 @@ final class Restoration {
 
     BackupFile.Summary restoreFile(Path file) throws IOException {
         checkUnused(coordinator.refreshCatalog(cancellation));
-        BackupFile.Summary backup = BackupFile.readFile(file, _ -> {});
+        BackupFile.Summary backup =
+                BackupUpgrade.upgradeBackup(BackupFile.readFile(file, _ -> {}), client, coordinator);
         Catalog saved = backup.header().catalog();
         System.err.println("restoring " + backup.describe());
         Catalog loading = changeCatalog(current -> createLoadingCatalog(backup.header(), current));
@@ -77,7 +77,6 @@ final class Restoration {
             }
             return createRestoredCatalog(saved, current);
         });
-        CatalogUpgrader.awaitUpgradedCatalog(coordinator, cancellation);
         return backup;
     }
 
@@ -103,18 +102,15 @@ final class Restoration {
         for (TableDefinition table : Iterables.concat(header.listTables(), List.of(marker))) {
             tables.put(table.id(), table.withIdentity(TEMPORARY_NAME_PREFIX + table.id(), TableKind.RESTORING));
         }
-        return new Catalog(
-                current.version() + 1, marker.id() + 1, tables, Map.of(), current.users(), current.settings());
+        return current.withDefinitions(marker.id() + 1, tables, Map.of()).withNextVersion();
     }
 
     private Catalog createRestoredCatalog(Catalog saved, Catalog current) {
-        return new Catalog(
-                current.version() + 1,
-                current.nextId(),
-                saved.tables(),
-                saved.views(),
-                RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),
-                RestoredUsers.mergeSettings(saved.settings(), current.settings()));
+        return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
+                .withNextVersion()
+                .withUsersAndSettings(
+                        RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),
+                        RestoredUsers.mergeSettings(saved.settings(), current.settings()));
     }
 
     private void restoreOutcomeHorizon(BackupFile.Summary backup, long restoreTimestamp) {

@@ -12,6 +12,7 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
+import dev.tidemark.upgrade.ClusterUpgrade;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -34,6 +35,7 @@ final class GatewayRole implements AutoCloseable {
     private final List<Meter> meters;
     private final ClusterCoordinator coordinator;
     private final Gateway gateway;
+    private final ClusterUpgrade upgrade;
 
     GatewayRole(
             GatewayOptions options,
@@ -53,6 +55,11 @@ final class GatewayRole implements AutoCloseable {
                 transport.getInteractiveLoops(),
                 controller.getLeaderClient(),
                 registry);
+        upgrade = ClusterUpgrade.start(
+                coordinator,
+                controller.getLeaderClient(),
+                gateway.getSystemCatalog(),
+                () -> controller.findOutageReason() == null);
         meters = registry.getMeters().stream()
                 .filter(meter ->
                         (meter instanceof Gauge || meter instanceof FunctionCounter) && !earlierMeters.contains(meter))
@@ -79,9 +86,10 @@ final class GatewayRole implements AutoCloseable {
         return coordinator.isReady();
     }
 
-    /** Returns whether logins wait for the upgrade of views. */
-    boolean isUpgradingViews() {
-        return coordinator.getCatalog().hasOutdatedViews();
+    /** Returns whether the gateway has read a catalog whose cluster version is too low for it to admit clients. */
+    boolean awaitsUpgrade() {
+        return coordinator.getTopology().getPartitionCount() > 0
+                && !coordinator.getCatalog().isUpgraded();
     }
 
     GatewayStatus getStatus() {
@@ -90,6 +98,7 @@ final class GatewayRole implements AutoCloseable {
 
     @Override
     public void close() {
+        upgrade.close();
         gateway.close();
         coordinator.close();
         endpoints.forEach(transport::unregister);

@@ -192,6 +192,7 @@ final class NodeServer implements AutoCloseable {
             return;
         }
         adoptLogId(response.logId());
+        transport.requireVersion(response.clusterVersion());
         if (worker != null
                 && directory.verifyWorkerDirectory(
                         worker.getInitialTopology(),
@@ -242,6 +243,9 @@ final class NodeServer implements AutoCloseable {
                 || (running != null
                         && running.isReady()
                         && !controller.getLeaderClient().hasStopped());
+        if (outageReason == null && running != null && running.awaitsUpgrade()) {
+            return createStatus(State.CATCHING_UP, "the cluster's data is being upgraded to this release");
+        }
         if (outageReason != null || assigned == null || !isGatewayReady) {
             return createStatus(
                     State.STARTING,
@@ -257,9 +261,6 @@ final class NodeServer implements AutoCloseable {
         }
         if (logReason != null) {
             return createStatus(State.CATCHING_UP, logReason);
-        }
-        if (running != null && running.isUpgradingViews()) {
-            return createStatus(State.CATCHING_UP, "the views of an earlier release are being upgraded");
         }
         long servingCount = listPartitionStatuses().stream()
                 .filter(status ->

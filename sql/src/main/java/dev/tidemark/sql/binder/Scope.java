@@ -178,7 +178,8 @@ final class Scope {
 
     /** Returns whether any query level has a column called {@code name} that is not {@code value}. */
     boolean hasOtherColumn(String name, Expression value) {
-        return findOwnFields(null, name).stream().anyMatch(field -> !field.column().equals(value))
+        return findOwnFields(null, name).stream()
+                        .anyMatch(field -> !field.column().equals(value))
                 || (parent != null && parent.hasOtherColumn(name, value));
     }
 

@@ -94,6 +94,7 @@ final class WriteTarget {
         if (column.hidden() && table.primaryKey().contains(position)) {
             return Intrinsics.createRowId(deferred.addOrdinal(null));
         }
+        ColumnDefaults.checkUsable(table, column);
         return column.defaultValue() == null
                 ? new Constant(null, column.type())
                 : binder.seedVolatileCalls(column.defaultValue());

@@ -1,7 +1,10 @@
 package dev.tidemark.sql.catalog;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.VersionRange;
+import dev.tidemark.core.codec.Since;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,6 +16,7 @@ import java.util.TreeMap;
  * @param nextId the id of the next object
  * @param settings cluster-wide defaults of session settings
  * @param retiredNames when each name last lost its meaning, within the history retention. It is derived as the log is applied.
+ * @param clusterVersion the number of the {@link ClusterVersion}. A change of the catalog raises it, so every plan and commit has one.
  */
 public record Catalog(
         long version,
@@ -21,7 +25,8 @@ public record Catalog(
         Map<Integer, ViewDefinition> views,
         Map<String, UserDefinition> users,
         Map<String, String> settings,
-        Map<RetiredNames.Name, Long> retiredNames) {
+        Map<RetiredNames.Name, Long> retiredNames,
+        @Since(ClusterVersion.V0_5) int clusterVersion) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -43,6 +48,7 @@ public record Catalog(
         }
     }
 
+    /** Creates a catalog without a cluster version. A successor of another one comes from {@link #withDefinitions}. */
     public Catalog(
             long version,
             int nextId,
@@ -50,24 +56,44 @@ public record Catalog(
             Map<Integer, ViewDefinition> views,
             Map<String, UserDefinition> users,
             Map<String, String> settings) {
-        this(version, nextId, tables, views, users, settings, Map.of());
+        this(version, nextId, tables, views, users, settings, Map.of(), 0);
     }
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
-        return new Catalog(version, nextId, tables, views, users, settings, names);
+        return new Catalog(version, nextId, tables, views, users, settings, names, clusterVersion);
     }
 
     public Catalog withNextVersion() {
-        return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames);
+        return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames, clusterVersion);
+    }
+
+    public Catalog withClusterVersion(int number) {
+        return new Catalog(version, nextId, tables, views, users, settings, retiredNames, number);
+    }
+
+    /** Returns this catalog with other relations, whose ids are below {@code newNextId}. */
+    public Catalog withDefinitions(
+            int newNextId, Map<Integer, TableDefinition> newTables, Map<Integer, ViewDefinition> newViews) {
+        return new Catalog(version, newNextId, newTables, newViews, users, settings, Map.of(), clusterVersion);
+    }
+
+    public Catalog withUsersAndSettings(Map<String, UserDefinition> newUsers, Map<String, String> newSettings) {
+        return new Catalog(version, nextId, tables, views, newUsers, newSettings, Map.of(), clusterVersion);
+    }
+
+    /** Returns whether every node supports what {@code required} has introduced, and always will. */
+    public boolean hasReached(ClusterVersion required) {
+        return clusterVersion >= required.getNumber();
+    }
+
+    /** Returns whether the data of earlier releases has been converted far enough for this one to serve clients. */
+    public boolean isUpgraded() {
+        return clusterVersion >= VersionRange.SUPPORTED.min();
     }
 
     /** Returns whether a restore has started and not finished. */
     public boolean isRestoring() {
         return tables.values().stream().anyMatch(table -> table.kind() == TableKind.RESTORING);
-    }
-
-    public boolean hasOutdatedViews() {
-        return views.values().stream().anyMatch(ViewDefinition::isOutdated);
     }
 
     public TableDefinition getTable(int tableId) {

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.catalog;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.expression.Expression;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param wasNullable whether the column had no NOT NULL constraint at some earlier timestamp
  * @param serial whether the sequence is a default, which can be replaced, instead of an identity
  * @param notNullName the name of the NOT NULL constraint, or null if it derives from the current names of the table and the column
+ * @param defaultRounding null if {@code defaultValue} is exact
  */
 public record ColumnDefinition(
         String name,
@@ -29,18 +32,29 @@ public record ColumnDefinition(
         @Nullable Numbering numbering,
         boolean wasNullable,
         boolean serial,
-        @Nullable String notNullName) {
+        @Nullable String notNullName,
+        @Since(ClusterVersion.V0_5) @Nullable DefaultRounding defaultRounding) {
+    public static final String DROPPED_NAME_PREFIX = "$dropped_";
+
+    /** Releases up to 0.2.0 stored a constant default after rounding it to the type that its column had then. */
+    public enum DefaultRounding {
+        /** The default is right until the column gets more fractional digits. */
+        TO_CURRENT_TYPE,
+        /** The default may lack digits that the column now has, so no write may use it. */
+        TO_FORMER_TYPE
+    }
+
     /** The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH. */
     public record Numbering(long start, long firstValue, long increment) {
         public static final Numbering DEFAULT = new Numbering(1, 1, 1);
     }
 
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false, null);
+        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false, null, null);
     }
 
     public static ColumnDefinition createHidden(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false, null);
+        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false, null, null);
     }
 
     public Numbering getNumbering() {
@@ -73,12 +87,17 @@ public record ColumnDefinition(
         return withDeclaration(name, type, true, true, notNullName);
     }
 
+    /** Replaces the default by the exact {@code value}. */
     public ColumnDefinition withDefault(@Nullable Expression value) {
-        return withValues(value, missingValue);
+        return withDefault(value, null);
+    }
+
+    public ColumnDefinition withDefault(@Nullable Expression value, @Nullable DefaultRounding rounding) {
+        return withValues(value, rounding, missingValue);
     }
 
     public ColumnDefinition withMissingValue(@Nullable Object value) {
-        return withValues(defaultValue, value);
+        return withValues(defaultValue, defaultRounding, value);
     }
 
     public ColumnDefinition withSequence(
@@ -98,7 +117,8 @@ public record ColumnDefinition(
                 newNumbering,
                 wasNullable,
                 isSerial,
-                notNullName);
+                notNullName,
+                defaultRounding);
     }
 
     private ColumnDefinition withDeclaration(
@@ -119,10 +139,12 @@ public record ColumnDefinition(
                 numbering,
                 isFormerlyNullable,
                 serial,
-                newNotNullName);
+                newNotNullName,
+                defaultRounding);
     }
 
-    private ColumnDefinition withValues(@Nullable Expression newDefault, @Nullable Object newMissingValue) {
+    private ColumnDefinition withValues(
+            @Nullable Expression newDefault, @Nullable DefaultRounding newRounding, @Nullable Object newMissingValue) {
         return new ColumnDefinition(
                 name,
                 type,
@@ -135,6 +157,7 @@ public record ColumnDefinition(
                 numbering,
                 wasNullable,
                 serial,
-                notNullName);
+                notNullName,
+                newRounding);
     }
 }

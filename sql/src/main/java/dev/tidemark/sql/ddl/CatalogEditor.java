@@ -58,7 +58,9 @@ final class CatalogEditor {
                 Collections.unmodifiableMap(new TreeMap<>(tables)),
                 Collections.unmodifiableMap(new TreeMap<>(views)),
                 Collections.unmodifiableMap(new TreeMap<>(users)),
-                Collections.unmodifiableMap(new TreeMap<>(settings)));
+                Collections.unmodifiableMap(new TreeMap<>(settings)),
+                Map.of(),
+                original.clusterVersion());
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {

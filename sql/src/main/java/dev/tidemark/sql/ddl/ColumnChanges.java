@@ -1,11 +1,14 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.binder.ColumnDefaults;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ColumnDefinition.DefaultRounding;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
@@ -77,7 +80,25 @@ final class ColumnChanges {
                 .withDefault(
                         column.defaultValue() == null
                                 ? null
-                                : Casts.createStoredAssignment(Casts.stripImplicitCasts(column.defaultValue()), type));
+                                : Casts.createStoredAssignment(Casts.stripImplicitCasts(column.defaultValue()), type),
+                        column.defaultRounding() != null && addsFractionalDigits(column.type(), type)
+                                ? DefaultRounding.TO_FORMER_TYPE
+                                : column.defaultRounding());
+    }
+
+    private static boolean addsFractionalDigits(SqlType source, SqlType target) {
+        return source.kind() == TypeKind.NUMERIC
+                ? source.precision() >= 0 && target.precision() < 0
+                : !source.equals(target);
+    }
+
+    /** Throws if the statement that turns {@code original} into {@code altered} has made a rounded default unusable. */
+    static void checkDefaultsStayUsable(TableDefinition original, TableDefinition altered) {
+        Streams.forEachPair(original.columns().stream(), altered.columns().stream(), (before, after) -> {
+            if (before.defaultRounding() != after.defaultRounding()) {
+                ColumnDefaults.checkUsable(altered, after);
+            }
+        });
     }
 
     private static boolean isWidening(SqlType source, SqlType target) {

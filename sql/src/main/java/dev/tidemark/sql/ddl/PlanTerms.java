@@ -60,9 +60,9 @@ public final class PlanTerms {
     private record WindowPartition(Object operandTerm, List<Object> passedColumns) {}
 
     /** The column at {@code position} of the table {@code tableId}. */
-    record StoredColumn(int tableId, int position) {}
+    public record StoredColumn(int tableId, int position) {}
 
-    PlanTerms(ViewDefinition view) {
+    public PlanTerms(ViewDefinition view) {
         this(view.plan(), false);
     }
 
@@ -88,22 +88,22 @@ public final class PlanTerms {
     }
 
     /** Returns the number of terms that only one of the two plans has. */
-    int countDifferences(PlanTerms other) {
+    public int countDifferences(PlanTerms other) {
         return Sets.symmetricDifference(terms, other.terms).size();
     }
 
     /** Returns the number of subplans that only one of the two plans has. Only 0 proves that they have the same meaning. */
-    int countSubplanDifferences(PlanTerms other) {
+    public int countSubplanDifferences(PlanTerms other) {
         return Sets.symmetricDifference(subplans, other.subplans).size();
     }
 
     /** Returns the keys of each JSON object that this plan builds and {@code other} does not. */
-    Set<List<String>> listOwnObjectKeys(PlanTerms other) {
+    public Set<List<String>> listOwnObjectKeys(PlanTerms other) {
         return Sets.difference(objectKeys, other.objectKeys);
     }
 
     /** Returns the stored columns below each term that this plan has and {@code other} does not. */
-    List<List<StoredColumn>> listOwnOperands(PlanTerms other) {
+    public List<List<StoredColumn>> listOwnOperands(PlanTerms other) {
         return Maps.filterKeys(columnsByTerm, term -> !other.terms.contains(term)).values().stream()
                 .distinct()
                 .toList();
@@ -128,7 +128,7 @@ public final class PlanTerms {
         return subplan;
     }
 
-    List<StoredColumn> listColumns() {
+    public List<StoredColumn> listColumns() {
         return terms.stream()
                 .filter(StoredColumn.class::isInstance)
                 .map(StoredColumn.class::cast)
@@ -256,7 +256,7 @@ public final class PlanTerms {
     }
 
     /** Extends {@code columns} to {@code width} by results of {@code operation}. */
-    static List<Object> appendColumns(List<Object> columns, int width, String operation, List<Object> operands) {
+    public static List<Object> appendColumns(List<Object> columns, int width, String operation, List<Object> operands) {
         return Relations.concat(
                 columns,
                 IntStream.range(0, width - columns.size())
@@ -300,7 +300,7 @@ public final class PlanTerms {
         return addTerm(describeOperation(expression), addExpressions(Expressions.getChildren(expression), columns));
     }
 
-    static String describeOperation(Expression expression) {
+    public static String describeOperation(Expression expression) {
         return switch (expression) {
             case Expression.Constant constant -> "constant " + constant.value();
             case Expression.Call call -> call.function();
@@ -325,7 +325,7 @@ public final class PlanTerms {
         return term;
     }
 
-    static Object hashTerm(String operation, List<Object> operands) {
+    public static Object hashTerm(String operation, List<Object> operands) {
         return Hashing.farmHashFingerprint64().hashString(operation + operands, StandardCharsets.UTF_8);
     }
 }

@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * Resolves the literals that depend on the time or its zone, such as {@code timestamptz '2027-01-01'} and {@code 'now'}, when a definition is stored. Otherwise a
  * default, constraint or view would mean something else in each session.
  */
-final class StoredLiterals {
+public final class StoredLiterals {
     private final StatementContext context;
 
     private StoredLiterals(StatementContext context) {
@@ -34,10 +34,10 @@ final class StoredLiterals {
         views.replaceAll((id, view) -> view.equals(original.views().get(id))
                 ? view
                 : view.withStorage(resolver.resolvePlan(view.plan()), view.fragments()));
-        return new Catalog(changed.version(), changed.nextId(), tables, views, changed.users(), changed.settings());
+        return changed.withDefinitions(changed.nextId(), tables, views);
     }
 
-    static Plan resolveLiterals(Plan plan, StatementContext context) {
+    public static Plan resolveLiterals(Plan plan, StatementContext context) {
         return new StoredLiterals(context).resolvePlan(plan);
     }
 
@@ -45,7 +45,8 @@ final class StoredLiterals {
         return table.withColumns(table.columns().stream()
                         .map(column -> column.defaultValue() == null
                                 ? column
-                                : column.withDefault(resolveExpression(column.defaultValue())))
+                                : column.withDefault(
+                                        resolveExpression(column.defaultValue()), column.defaultRounding()))
                         .toList())
                 .withChecks(table.checks().stream()
                         .map(check ->

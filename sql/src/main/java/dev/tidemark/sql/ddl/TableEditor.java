@@ -29,16 +29,12 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the columns, constraints and indexes of one table, and collects what its existing rows must be checked for. */
 final class TableEditor {
-    static final String DROPPED_NAME_PREFIX = "$dropped_";
-
     static final String KEY_TABLE_PREFIX = "$keys_";
 
     private static final ColumnDefinition ROW_ID =
@@ -97,9 +93,11 @@ final class TableEditor {
     void applyAlterations(List<Definition.Alteration> alterations, StatementContext context) {
         // A table of release 0.2.0 or earlier has no such names yet.
         nameNotNullConstraints();
+        TableDefinition original = table;
         alterations.stream()
                 .sorted(Comparator.comparingInt(TableEditor::getPhase))
                 .forEachOrdered(alteration -> applyAlteration(alteration, context));
+        ColumnChanges.checkDefaultsStayUsable(original, table);
         nameNotNullConstraints();
     }
 
@@ -222,7 +220,8 @@ final class TableEditor {
                     "column \"" + add.column().name() + "\" of relation \"" + table.name() + "\" already exists");
             return;
         }
-        checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
+        getDependentViews()
+                .checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
         ColumnDefinition column = defineColumn(add.column());
         Expression defaultValue = column.defaultValue();
         if (column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue))) {
@@ -251,11 +250,12 @@ final class TableEditor {
         if (table.columns().stream().filter(column -> !column.hidden()).count() == 1) {
             throw SqlException.createUnsupported("dropping the last column of a table");
         }
-        checkNoViewHas(SchemaReferences::wholeRowTableIds, "dropping a column of a table whose whole rows");
+        getDependentViews()
+                .checkNoViewHas(SchemaReferences::wholeRowTableIds, "dropping a column of a table whose whole rows");
         if (drop.cascade()) {
-            new ObjectDropper(catalog, binder).dropViews(findReaders(position));
+            new ObjectDropper(catalog, binder).dropViews(getDependentViews().findReaders(position));
         }
-        checkNoViewReads(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+        getDependentViews().checkNoViewReads(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
         table.indexes().stream().filter(index -> index.dependsOn(position)).forEach(index -> dropIndex(index.name()));
         updateTable(table.withChecks(table.checks().stream()
                 .filter(check -> !Expressions.collectColumns(check.predicate()).get(position))
@@ -263,40 +263,17 @@ final class TableEditor {
         // A running statement may hold old rows with the missing value, which later reads must still equal.
         replaceColumn(
                 position,
-                column -> ColumnDefinition.createHidden(DROPPED_NAME_PREFIX + position, column.type())
+                column -> ColumnDefinition.createHidden(ColumnDefinition.DROPPED_NAME_PREFIX + position, column.type())
                         .withMissingValue(column.missingValue()));
     }
 
     private void setType(int position, SqlType type) {
-        checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
+        getDependentViews().checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
         replaceColumn(position, _ -> ColumnChanges.widenType(table, position, type));
     }
 
-    private void checkNoViewReads(int position, SqlState state) {
-        if (Iterables.getFirst(findReaders(position), null) instanceof ViewDefinition view) {
-            throw SqlError.of(
-                            state,
-                            "view \"" + view.name() + "\" reads column \""
-                                    + table.columns().get(position).name() + "\"")
-                    .withHint("Drop the view first.")
-                    .toException();
-        }
-    }
-
-    private void checkNoViewHas(Function<SchemaReferences, Set<Integer>> getIds, String description) {
-        for (ViewDefinition view : catalog.findDependents(table.id())) {
-            if (view.schemaReferences() != null
-                    && getIds.apply(view.schemaReferences()).contains(table.id())) {
-                throw SqlException.createUnsupported(description + " view \"" + view.name() + "\" reads")
-                        .getError()
-                        .withHint("Drop the view first, and create it again afterwards.")
-                        .toException();
-            }
-        }
-    }
-
-    private List<ViewDefinition> findReaders(int position) {
-        return ColumnChanges.findReaders(catalog.buildCatalog(), table.id(), position);
+    private DependentViews getDependentViews() {
+        return new DependentViews(catalog, table);
     }
 
     void restartIdentities() {
@@ -397,7 +374,7 @@ final class TableEditor {
         }
         if (column.isNeverNull()) {
             // The stored plan of a view may rely on the constraint.
-            checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
+            getDependentViews().checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
         }
         replaceColumn(position, _ -> column.withNotNull(false));
     }
@@ -449,7 +426,7 @@ final class TableEditor {
     private void applyRename(Definition.Rename rename) {
         if (rename.columnName() == null) {
             catalog.checkNewName(rename.newName(), false);
-            checkNoViewHas(SchemaReferences::regclassIds, "renaming a table whose name");
+            getDependentViews().checkNoViewHas(SchemaReferences::regclassIds, "renaming a table whose name");
             updateTable(table.withIdentity(rename.newName(), table.kind()));
             return;
         }
@@ -459,7 +436,8 @@ final class TableEditor {
                     SqlState.DUPLICATE_COLUMN,
                     "column \"" + rename.newName() + "\" of relation \"" + table.name() + "\" already exists");
         }
-        checkNoViewHas(SchemaReferences::wholeRowTableIds, "renaming a column of a table whose whole rows");
+        getDependentViews()
+                .checkNoViewHas(SchemaReferences::wholeRowTableIds, "renaming a column of a table whose whole rows");
         replaceColumn(position, column -> column.withName(rename.newName()));
     }
 

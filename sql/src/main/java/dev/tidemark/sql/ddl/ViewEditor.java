@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Creates views and their indexes. */
-final class ViewEditor {
+public final class ViewEditor {
     private ViewEditor() {}
 
     static void createView(CatalogEditor editor, BindContext context, Definition.CreateView create) {
@@ -52,7 +52,7 @@ final class ViewEditor {
     }
 
     /** Returns the view over {@code query}, which was bound in {@code context}, without its storage. */
-    static ViewDefinition planDefinition(
+    public static ViewDefinition planDefinition(
             BindContext context,
             BoundQuery query,
             int id,

@@ -86,8 +86,7 @@ public final class MaterializedViews {
                 fragment.table().indexes().forEach(copy -> tables.put(copy.id(), createCopyTable(fragment, copy)));
             }
         }
-        return new Catalog(
-                catalog.version(), nextId, Map.copyOf(tables), Map.copyOf(views), catalog.users(), catalog.settings());
+        return catalog.withDefinitions(nextId, Map.copyOf(tables), Map.copyOf(views));
     }
 
     /** Returns {@code view} with its finishing plan and its fragments, which {@link #reconcileStorage} then stores. */

@@ -1,13 +1,5 @@
 package dev.tidemark.systemtests.commit;
 
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-
-import org.postgresql.PGConnection;
-
-import org.jspecify.annotations.Nullable;
-
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,9 +11,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** A transaction reads the rows of its snapshot with the latest definitions. It must never see a state that did not exist. */
 class SnapshotAcrossDdlTest extends ThreeNodeFixture {
@@ -118,12 +114,13 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
             SELECT id FROM (SELECT * FROM docks ORDER BY 2 LIMIT 1) d                           | DROP load CASCADE   |
             SELECT to_jsonb(docks) FROM docks                                                   | DROP note           |
             """)
-    void textThatDependsOnOtherColumnsIsRefusedBeforeTheirChange(String query, String change, @Nullable String unrelatedChange)
-            throws SQLException {
+    void textThatDependsOnOtherColumnsIsRefusedBeforeTheirChange(
+            String query, String change, @Nullable String unrelatedChange) throws SQLException {
         try (Connection session = cluster.connect(1);
                 Connection other = cluster.connect(1)) {
             createTables(other);
-            String pastQuery = query + " AS OF " + other.unwrap(PGConnection.class).getParameterStatus("tidemark.commit_timestamp");
+            String pastQuery = query + " AS OF "
+                    + other.unwrap(PGConnection.class).getParameterStatus("tidemark.commit_timestamp");
             beginTransaction(session);
             List<List<String>> expectedRows = listRows(session, query);
             if (unrelatedChange != null) {
@@ -162,7 +159,8 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
 
     private static void assertSqlState(ThrowingCallable call, String expectedState) {
         assertThatThrownBy(call)
-                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(expectedState));
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(expectedState));
     }
 
     @Test

@@ -12,20 +12,12 @@ import static dev.tidemark.systemtests.operations.BackupTest.lookUpStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Iterables;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.server.admin.AdminClient;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,52 +140,6 @@ class EarlierBackupTest {
                     .isEqualTo("2027-01-01 21:00:00");
             assertThat(SampleDatabase.queryText(connection, "TABLE office_times"))
                     .isEqualTo("2027-01-01 21:00:00 2027-01-01 13:00:00");
-        }
-    }
-
-    @Test
-    void startAwaitsTheUpgradeOfViews() throws Exception {
-        try (TestCluster cluster = TestCluster.start(1);
-                AdminClient client = new AdminClient(cluster.getLocalCluster().getNode(1)::loadConfig)) {
-            try (Connection connection = cluster.connect()) {
-                // The upgrade tries every time zone for this view.
-                executeAll(connection, "CREATE VIEW deadline AS SELECT timestamptz '2027-01-01'");
-            }
-            Catalog catalog = client.getState().catalog();
-            ViewDefinition view = Iterables.getOnlyElement(catalog.views().values());
-            Map<Integer, ViewDefinition> outdated = new TreeMap<>();
-            for (int id = catalog.nextId(); outdated.size() < 500; id++) {
-                outdated.put(
-                        id,
-                        new ViewDefinition(
-                                id,
-                                "deadline_" + id,
-                                false,
-                                view.columnNames(),
-                                view.queryText(),
-                                view.plan(),
-                                Set.of(),
-                                List.of(),
-                                null,
-                                false,
-                                null,
-                                null,
-                                0,
-                                null));
-            }
-            client.proposeRecord(new ControlRecord.CatalogChanged(new Catalog(
-                    catalog.version() + 1,
-                    catalog.nextId() + outdated.size(),
-                    catalog.tables(),
-                    outdated,
-                    catalog.users(),
-                    catalog.settings())));
-            cluster.killNodes(1);
-
-            cluster.startStoppedNodes();
-
-            assertThat(client.getState().catalog().hasOutdatedViews()).isFalse();
-            assertThat(client.getState().catalog().views().size()).isEqualTo(outdated.size());
         }
     }
 

@@ -5,6 +5,10 @@ import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.VersionRange;
+import dev.tidemark.server.admin.AdminClient;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
@@ -94,6 +98,51 @@ class ReleaseCompatibilityTest {
             executeAll(connection, "DELETE FROM sales");
             assertThat(queryText(connection, "SELECT * FROM matching_sales")).isEqualTo("0");
             waitForLogMessages(cluster, "table holds may be damaged");
+        }
+    }
+
+    @Test
+    void admitsClientsOnlyAfterConvertingTheDefinitionsAndOutcomesOfRelease2() throws Exception {
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("outcomes").resolve("0.2.0-definitions.tar.gz"));
+        try (TestCluster cluster = files.startCluster()) {
+            Catalog catalog = readCatalog(cluster);
+            assertThat(catalog.clusterVersion()).isEqualTo(VersionRange.SUPPORTED.max());
+            assertThat(catalog.views().values()).hasSize(50).noneMatch(ViewDefinition::isOutdated);
+            try (Connection connection = cluster.connect()) {
+                assertThat(queryText(connection, "INSERT INTO rates (price) VALUES (1) RETURNING fee, cutoff"))
+                        .isEqualTo("1.23 2027-01-01 00:00:00.25");
+                for (String sql :
+                        List.of("INSERT INTO rates (id) VALUES (1)", "ALTER TABLE rates ALTER fee TYPE numeric")) {
+                    assertThatThrownBy(() -> executeAll(connection, sql)).hasMessageContaining("may have rounded");
+                }
+                cluster.waitForLogMessage(1, "ALTER TABLE rates ALTER price SET DEFAULT 1.23");
+                executeAll(connection, "ALTER TABLE rates ALTER price SET DEFAULT 1.234");
+                executeAll(
+                        connection,
+                        "SET tidemark.request_id = 'timed:1700000000000:past'",
+                        "INSERT INTO payments VALUES (1)");
+                executeAll(
+                        connection,
+                        "SET tidemark.request_id = 'timed:4100000000000:future'",
+                        "INSERT INTO payments VALUES (2)");
+                assertThat(queryText(connection, "SELECT count(*) FROM payments"))
+                        .isEqualTo("2");
+            }
+
+            cluster.killNodes(1);
+            cluster.startStoppedNodes();
+
+            try (Connection connection = cluster.connect()) {
+                assertThat(queryText(connection, "INSERT INTO rates (id) VALUES (2) RETURNING price"))
+                        .isEqualTo("1.234");
+            }
+        }
+    }
+
+    private static Catalog readCatalog(TestCluster cluster) {
+        try (AdminClient client = new AdminClient(cluster.getLocalCluster().getNode(1)::loadConfig)) {
+            return client.getState().catalog();
         }
     }
 

@@ -1,12 +1,9 @@
 package dev.tidemark.systemtests.operations;
 
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
@@ -74,18 +71,26 @@ class UpgradedDefinitionsTest {
     @Test
     void viewWhoseSortColumnIsUnknownIsRefusedUntilItIsCreatedAgain() throws Exception {
         assertThatThrownBy(() -> queryText(connection, "TABLE parcels_by_cost"))
-                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
 
-        executeAll(connection, "DROP VIEW parcels_by_cost", "CREATE VIEW parcels_by_cost AS SELECT id FROM parcels ORDER BY weight");
+        executeAll(
+                connection,
+                "DROP VIEW parcels_by_cost",
+                "CREATE VIEW parcels_by_cost AS SELECT id FROM parcels ORDER BY weight");
 
         assertThat(queryText(connection, "TABLE parcels_by_cost")).isEqualTo("1, 2");
     }
 
     /** Release 0.2.0 stored only the rounded value. */
     @Test
-    void defaultOfAWidenedColumnIsExact() throws Exception {
-        String rate = queryText(connection, "INSERT INTO tariffs (id) VALUES (1) RETURNING rate");
+    void defaultOfAWidenedColumnIsRefusedUntilItIsSetAgain() throws Exception {
+        String insertion = "INSERT INTO tariffs (id) VALUES (1) RETURNING rate";
+        assertThatThrownBy(() -> queryText(connection, insertion))
+                .hasMessageContaining("ALTER TABLE tariffs ALTER rate SET DEFAULT 2.8");
 
-        expectFailure("K55", () -> assertThat(rate).isEqualTo("2.75"));
+        executeAll(connection, "ALTER TABLE tariffs ALTER rate SET DEFAULT 2.75");
+
+        assertThat(queryText(connection, insertion)).isEqualTo("2.75");
     }
 }

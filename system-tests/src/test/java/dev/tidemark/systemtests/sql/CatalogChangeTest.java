@@ -223,7 +223,8 @@ class CatalogChangeTest extends ThreeNodeFixture {
         String range = " AS OF " + earlierTimestamp + " UP TO " + readLatestTimestamp(session);
         assertFails("SUBSCRIBE (" + query + ") WITH (snapshot false)" + range, "72000");
         assertFails("SUBSCRIBE (" + query + ")" + range, "72000");
-        assertThat(listRows(session, "SUBSCRIBE (%s) AS OF %d UP TO %<d".formatted(query, readLatestTimestamp(session))))
+        assertThat(listRows(
+                        session, "SUBSCRIBE (%s) AS OF %d UP TO %<d".formatted(query, readLatestTimestamp(session))))
                 .hasSameSizeAs(listRows(session, query));
         assertFails("SUBSCRIBE racks WITH (snapshot false)" + range, "72000");
         assertThat(listRows(session, "SUBSCRIBE (SELECT id, depth FROM racks) WITH (snapshot false)" + range))

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
@@ -43,16 +43,18 @@ public final class ViewUpgrade {
         nextId = original.nextId();
     }
 
-    /** Returns the next version of {@code catalog}. A view that cannot be planned has a {@link ViewDefinition#planningError} in it. */
+    /** Returns {@code catalog} with current views. A view that cannot be planned has a {@link ViewDefinition#planningError} in it. */
     public static Catalog upgradeViews(Catalog catalog, SystemCatalog systemCatalog) {
+        if (catalog.views().values().stream().noneMatch(ViewDefinition::isOutdated)) {
+            return catalog;
+        }
         ViewUpgrade upgrade = new ViewUpgrade(catalog, systemCatalog);
         new TreeSet<>(catalog.views().keySet()).forEach(upgrade::upgradeView);
         return MaterializedViews.reconcileStorage(upgrade.buildCatalog(), StatementContext.EMPTY);
     }
 
     private Catalog buildCatalog() {
-        return new Catalog(
-                original.version() + 1, nextId, original.tables(), views, original.users(), original.settings());
+        return original.withDefinitions(nextId, original.tables(), views);
     }
 
     /** A replaced view may read one with a greater id, so those that it reads come first. */

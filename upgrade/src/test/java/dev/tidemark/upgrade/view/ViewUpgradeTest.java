@@ -1,7 +1,6 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -9,6 +8,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -294,7 +294,9 @@ class ViewUpgradeTest {
         String definition = "SELECT " + selectList + " FROM items";
         PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
 
-        upgrade(fixture, text -> text.replace(definition, definition + " ORDER BY cost").replace("'true'", "true::name"));
+        upgrade(
+                fixture,
+                text -> text.replace(definition, definition + " ORDER BY cost").replace("'true'", "true::name"));
 
         assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
     }

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
@@ -10,8 +10,10 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
-import dev.tidemark.sql.ddl.ColumnUses.MissingUses;
+import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
+import dev.tidemark.sql.ddl.StoredLiterals;
+import dev.tidemark.sql.ddl.ViewEditor;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
@@ -21,6 +23,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.view.MaterializedViews;
+import dev.tidemark.upgrade.view.ColumnUses.MissingUses;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
@@ -13,6 +13,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
@@ -65,7 +66,10 @@ final class FormerNames {
                         .forEach(position -> objects.add(new StoredColumn(id, position)));
                 IntStream.range(0, table.columns().size())
                         .filter(position -> table.columns().get(position).hidden()
-                                && table.columns().get(position).name().startsWith(TableEditor.DROPPED_NAME_PREFIX))
+                                && table.columns()
+                                        .get(position)
+                                        .name()
+                                        .startsWith(ColumnDefinition.DROPPED_NAME_PREFIX))
                         .forEach(position -> droppedColumns.add(new StoredColumn(id, position)));
             }
         }
@@ -98,7 +102,7 @@ final class FormerNames {
         views.replaceAll((id, other) -> !view.dependencyIds().contains(id) && textNames.contains(other.name())
                 ? other.withName("$" + id)
                 : other);
-        return new Catalog(current.version(), current.nextId(), tables, views, current.users(), current.settings());
+        return current.withDefinitions(current.nextId(), tables, views);
     }
 
     /** Returns the catalog in which to bind the text under {@code proposal}. */
@@ -115,8 +119,7 @@ final class FormerNames {
                     column.hidden() ? ColumnDefinition.of(name, column.type()) : column.withName(name));
             return table.withColumns(columns);
         }));
-        return new Catalog(
-                catalog.version(), catalog.nextId(), tables, catalog.views(), catalog.users(), catalog.settings());
+        return catalog.withDefinitions(catalog.nextId(), tables, catalog.views());
     }
 
     /** Returns the proposals in which dropped columns still existed. They count in a list of aliases and in the positions of a {@code *}. */

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade;
 
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -11,10 +11,10 @@ import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 
 /** Plans the two writes that replace the contents of a unique constraint's key table. */
-public final class UniqueKeyRebuild {
+final class UniqueKeyRebuild {
     private UniqueKeyRebuild() {}
 
-    public static StatementPlan.Write planDeletion(TableDefinition keyTable) {
+    static StatementPlan.Write planDeletion(TableDefinition keyTable) {
         PlanningContext planning = new PlanningContext();
         Relation.Scan scan = planning.createScan(keyTable);
         return BoundWrite.create(keyTable.id(), scan, BoundWrite.createRow(scan.columns()), null)
@@ -22,8 +22,7 @@ public final class UniqueKeyRebuild {
     }
 
     /** Inserts each key of {@code table} once, even if its rows violate {@code constraint}. */
-    public static StatementPlan.Write planInsertion(
-            TableDefinition table, TableDefinition.UniqueConstraint constraint) {
+    static StatementPlan.Write planInsertion(TableDefinition table, TableDefinition.UniqueConstraint constraint) {
         PlanningContext planning = new PlanningContext();
         Relation.Scan scan = planning.createScan(table);
         List<Expression.Column> key = scan.getColumns(constraint.columns());

@@ -1,4 +1,4 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import static dev.tidemark.core.Interval.MICROS_PER_DAY;
 

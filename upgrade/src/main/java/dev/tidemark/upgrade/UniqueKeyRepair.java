@@ -1,4 +1,4 @@
-package dev.tidemark.gateway.view;
+package dev.tidemark.upgrade;
 
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.change.ExecutablePlan;
@@ -17,10 +17,8 @@ import dev.tidemark.gateway.coordinator.SystemWrites;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableDefinition.UniqueConstraint;
-import dev.tidemark.sql.ddl.UniqueKeyRebuild;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -34,54 +32,31 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes the step {@link DataUpgraded#UNIQUE_KEYS_VERIFIED}: it compares the key table of each unique constraint with its table, and
- * rebuilds those that differ. The sequencer holds the writes of those tables back meanwhile. Every gateway runs it until one has finished.
+ * rebuilds those that differ. One thread uses it.
  */
-public final class UniqueKeyRepair implements AutoCloseable {
+public final class UniqueKeyRepair {
     private static final Logger LOG = LoggerFactory.getLogger(UniqueKeyRepair.class);
-    private static final Duration READINESS_DELAY = Duration.ofMillis(50);
 
     private final Coordinator coordinator;
-    private final PeriodicTask task = new PeriodicTask("unique-key-repair");
-    private final Cancellation cancellation = task.getCancellation();
+    private final Cancellation cancellation;
     private final Set<Integer> finishedKeyTableIds = new HashSet<>();
 
-    private UniqueKeyRepair(Coordinator coordinator) {
+    UniqueKeyRepair(Coordinator coordinator, Cancellation cancellation) {
         this.coordinator = coordinator;
+        this.cancellation = cancellation;
     }
 
-    /** Starts in the background; it does not wait for the cluster. */
-    public static UniqueKeyRepair start(Coordinator coordinator) {
-        UniqueKeyRepair repair = new UniqueKeyRepair(coordinator);
-        repair.task.start(READINESS_DELAY, repair::repairConstraints, () -> {});
-        return repair;
-    }
-
-    @Override
-    public void close() {
-        task.close();
-    }
-
-    private void repairConstraints() {
-        if (!coordinator.isReady()) {
-            return;
-        }
-        if (isPending()) {
-            for (TableDefinition table :
-                    coordinator.refreshCatalog(cancellation).tables().values()) {
-                for (UniqueConstraint constraint : table.uniqueConstraints()) {
-                    if (!finishedKeyTableIds.contains(constraint.keyTableId()) && isPending()) {
-                        repairConstraint(table, constraint);
-                        finishedKeyTableIds.add(constraint.keyTableId());
-                    }
+    /** Continues after the constraints that an earlier call has finished. Stops once another gateway has completed the upgrade. */
+    void repairConstraints(Catalog catalog) {
+        for (TableDefinition table : catalog.tables().values()) {
+            for (UniqueConstraint constraint : table.uniqueConstraints()) {
+                if (!finishedKeyTableIds.contains(constraint.keyTableId())
+                        && !coordinator.getCatalog().isUpgraded()) {
+                    repairConstraint(table, constraint);
+                    finishedKeyTableIds.add(constraint.keyTableId());
                 }
             }
-            coordinator.raiseDataVersion(DataUpgraded.UNIQUE_KEYS_VERIFIED, cancellation);
         }
-        close();
-    }
-
-    private boolean isPending() {
-        return coordinator.readDataVersion(cancellation) < DataUpgraded.UNIQUE_KEYS_VERIFIED;
     }
 
     private void repairConstraint(TableDefinition table, UniqueConstraint constraint) {
@@ -95,7 +70,7 @@ public final class UniqueKeyRepair implements AutoCloseable {
         try {
             rebuildKeys(coordinator, table.id(), constraint, cancellation);
         } catch (SqlException e) {
-            // Repeating a write that is past a limit would hold the writes of clients back forever.
+            // Repeating a write that is past a limit would keep clients from ever being admitted.
             if (e.getState() != SqlState.OUT_OF_MEMORY && e.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
                 throw e;
             }

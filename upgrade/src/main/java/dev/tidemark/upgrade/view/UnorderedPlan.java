@@ -1,7 +1,8 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.Casts;

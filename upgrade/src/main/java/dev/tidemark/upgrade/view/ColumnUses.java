@@ -1,7 +1,8 @@
-package dev.tidemark.sql.ddl;
+package dev.tidemark.upgrade.view;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;

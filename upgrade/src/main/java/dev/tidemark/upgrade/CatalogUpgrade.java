@@ -1,0 +1,56 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.sql.binder.ColumnDefaults;
+import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.upgrade.view.ViewUpgrade;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the catalog of a cluster or of a backup to a later cluster version. It reads no rows. */
+public final class CatalogUpgrade {
+    private CatalogUpgrade() {}
+
+    /** Returns the catalog of a backup at {@code targetVersion}. A backup of a release up to 0.2.0 has no {@code horizon}. */
+    public static Catalog upgradeBackup(
+            Catalog saved, @Nullable OutcomeHorizon horizon, int targetVersion, SystemCatalog systemCatalog) {
+        return upgradeCatalog(
+                saved, horizon == null || LegacyOutcomes.mayHaveExpired(horizon), targetVersion, systemCatalog);
+    }
+
+    /** {@code ranRelease2} is whether the cluster is known to have run a release up to 0.2.0. */
+    static Catalog upgradeCatalog(
+            Catalog catalog, boolean ranRelease2, int targetVersion, SystemCatalog systemCatalog) {
+        Catalog upgraded = catalog.withClusterVersion(targetVersion);
+        if (!catalog.hasReached(ClusterVersion.V0_5)) {
+            upgraded = RoundedDefaults.upgradeDefaults(upgraded, ranRelease2);
+        }
+        return ViewUpgrade.upgradeViews(upgraded, systemCatalog);
+    }
+
+    /** Returns what an operator must do before the views and defaults of {@code catalog} can all be used. */
+    public static List<String> listWarnings(Catalog catalog) {
+        List<String> warnings = new ArrayList<>();
+        for (ViewDefinition view : catalog.views().values()) {
+            if (view.planningError() != null) {
+                warnings.add("the view %s cannot be read until it is created again: %s"
+                        .formatted(view.name(), view.planningError()));
+            }
+        }
+        for (TableDefinition table : catalog.tables().values()) {
+            for (ColumnDefinition column : table.columns()) {
+                if (column.defaultRounding() == ColumnDefinition.DefaultRounding.TO_FORMER_TYPE) {
+                    warnings.add("a default may have been rounded, and cannot be used until it is set again: "
+                            + ColumnDefaults.formatAssignment(table, column));
+                }
+            }
+        }
+        return warnings;
+    }
+}

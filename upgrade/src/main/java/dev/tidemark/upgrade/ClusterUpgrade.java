@@ -1,0 +1,143 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.ControlRecord.DataUpgraded;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.VersionRange;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.gateway.coordinator.CommitReport;
+import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.SystemWrites;
+import dev.tidemark.gateway.view.PeriodicTask;
+import dev.tidemark.log.LeaderClient;
+import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the cluster to the highest version that all nodes support. Every gateway tries, and each step may be repeated, except the
+ * last: one change of the catalog, which converts the definitions and raises the version. It commits only over the catalog that it was
+ * computed from, so exactly one gateway succeeds. Below {@link Catalog#isUpgraded}, gateways admit no clients and maintain no views.
+ */
+public final class ClusterUpgrade implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterUpgrade.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+    private final ClusterCoordinator coordinator;
+    private final LeaderClient leader;
+    private final SystemCatalog systemCatalog;
+    private final PeriodicTask task = new PeriodicTask("cluster-upgrade");
+    private final Cancellation cancellation = task.getCancellation();
+    private final UniqueKeyRepair uniqueKeyRepair;
+
+    private ClusterUpgrade(ClusterCoordinator coordinator, LeaderClient leader, SystemCatalog systemCatalog) {
+        this.coordinator = coordinator;
+        this.leader = leader;
+        this.systemCatalog = systemCatalog;
+        uniqueKeyRepair = new UniqueKeyRepair(coordinator, cancellation);
+    }
+
+    /** Starts a thread that acts while {@code isAvailable}, and ends once the cluster has the highest version of this release. */
+    public static ClusterUpgrade start(
+            ClusterCoordinator coordinator,
+            LeaderClient leader,
+            SystemCatalog systemCatalog,
+            BooleanSupplier isAvailable) {
+        ClusterUpgrade upgrade = new ClusterUpgrade(coordinator, leader, systemCatalog);
+        upgrade.task.start(
+                POLL_INTERVAL,
+                () -> {
+                    if (coordinator.getCatalog().clusterVersion() >= VersionRange.SUPPORTED.max()) {
+                        upgrade.close();
+                    } else if (isAvailable.getAsBoolean()) {
+                        upgrade.tryRaiseVersion();
+                    }
+                },
+                () -> {});
+        return upgrade;
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+
+    private void tryRaiseVersion() {
+        Catalog catalog = coordinator.refreshCatalog(cancellation);
+        int targetVersion = VersionPolicy.computeTarget(VersionRange.SUPPORTED, callLeader(ControlProtocol.GET_REPORT));
+        if (targetVersion <= catalog.clusterVersion()) {
+            return;
+        }
+        boolean ranRelease2 = false;
+        List<Statement> writes = List.of();
+        if (!catalog.hasReached(ClusterVersion.V0_5)) {
+            repairDerivedData(catalog);
+            try (LegacyOutcomes outcomes = new LegacyOutcomes(coordinator, cancellation)) {
+                ranRelease2 = outcomes.ranRelease2();
+                writes = prepareOutcomeInsertion(outcomes.convertTimedOutcomes());
+            }
+        }
+        commitCatalog(CatalogUpgrade.upgradeCatalog(catalog, ranRelease2, targetVersion, systemCatalog), writes);
+    }
+
+    /** Repairs what invalid commits of releases up to 0.3.0 could damage. A log of 0.4.0 records that as done. */
+    private void repairDerivedData(Catalog catalog) {
+        if (callLeader(ControlProtocol.GET_STATE).dataVersion() < DataUpgraded.UNIQUE_KEYS_VERIFIED) {
+            coordinator.proposeRecord(new DataUpgraded(DataUpgraded.DERIVED_KEYSPACES_REBUILT), cancellation);
+            uniqueKeyRepair.repairConstraints(catalog);
+            coordinator.proposeRecord(new DataUpgraded(DataUpgraded.UNIQUE_KEYS_VERIFIED), cancellation);
+        }
+    }
+
+    /** The sequencer's tail will not show these outcomes, so writes under their ids must probe the workers from now on. */
+    private List<Statement> prepareOutcomeInsertion(List<Row> rows) {
+        if (rows.isEmpty()) {
+            return List.of();
+        }
+        long maxIdTime = rows.stream()
+                .mapToLong(row ->
+                        TransactionId.fromKeyColumns(row).parseTimeMicros().orElseThrow())
+                .max()
+                .orElseThrow();
+        coordinator.proposeRecord(new ControlRecord.EarlyOutcomesAllowed(maxIdTime), cancellation);
+        return List.of(SystemWrites.createInsertion(
+                SystemTables.EXPIRING_OUTCOMES.id(),
+                UpdateCursor.of(rows.stream().map(row -> new Update(row, 1)).toList())));
+    }
+
+    private void commitCatalog(Catalog upgraded, List<Statement> writes) {
+        CommitReport report = coordinator.changeCatalog(
+                upgraded.withNextVersion(),
+                writes,
+                new TransactionId.Session("upgrade-" + UUID.randomUUID(), 1),
+                0,
+                cancellation);
+        if (report == null) {
+            return;
+        }
+        if (report.error() != null) {
+            throw report.error().toException();
+        }
+        LOG.info("raised the cluster version to {}", upgraded.clusterVersion());
+        CatalogUpgrade.listWarnings(upgraded).forEach(LOG::warn);
+    }
+
+    private <R> R callLeader(Endpoint<Empty, R> endpoint) {
+        return cancellation.await(leader.call(endpoint, Empty.INSTANCE, CALL_TIMEOUT_MILLIS));
+    }
+}

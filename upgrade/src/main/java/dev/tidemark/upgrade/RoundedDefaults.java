@@ -1,0 +1,74 @@
+package dev.tidemark.upgrade;
+
+import com.google.common.collect.Maps;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ColumnDefinition.DefaultRounding;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.Casts;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Releases up to 0.2.0 converted a default to its column's type, and kept that conversion when the column was widened. An expression
+ * still has its operand, so it is converted again. A constant has lost its digits, so it is marked with its {@link DefaultRounding}.
+ */
+final class RoundedDefaults {
+    private static final Set<TypeKind> ROUNDING_KINDS =
+            Set.of(TypeKind.NUMERIC, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
+
+    private RoundedDefaults() {}
+
+    /** {@code ranRelease2} is whether the cluster is known to have run a release up to 0.2.0. */
+    static Catalog upgradeDefaults(Catalog catalog, boolean ranRelease2) {
+        return catalog.withDefinitions(
+                catalog.nextId(),
+                new TreeMap<>(Maps.transformValues(
+                        catalog.tables(),
+                        table -> table.kind() == TableKind.BASE
+                                ? upgradeTable(table, ranRelease2 || hasUnnamedConstraint(table))
+                                : table)),
+                catalog.views());
+    }
+
+    /** Later releases name the NOT NULL constraints of each table that they create or alter. */
+    private static boolean hasUnnamedConstraint(TableDefinition table) {
+        return table.columns().stream()
+                .anyMatch(column -> column.notNull() && !column.hidden() && column.notNullName() == null);
+    }
+
+    private static TableDefinition upgradeTable(TableDefinition table, boolean mayBeRounded) {
+        return table.withColumns(table.columns().stream()
+                .map(column -> upgradeColumn(column, mayBeRounded))
+                .toList());
+    }
+
+    private static ColumnDefinition upgradeColumn(ColumnDefinition column, boolean mayBeRounded) {
+        Expression stored = column.defaultValue();
+        if (stored == null) {
+            return column;
+        }
+        Expression converted = Expressions.stripRelabeling(stored);
+        if (converted instanceof Expression.Constant constant) {
+            return mayBeRounded
+                            && constant.value() != null
+                            && ROUNDING_KINDS.contains(column.type().kind())
+                    ? column.withDefault(stored, findRounding(column.type()))
+                    : column;
+        }
+        return converted.type().equals(column.type())
+                ? column
+                : column.withDefault(Casts.createStoredAssignment(Casts.stripImplicitCasts(stored), column.type()));
+    }
+
+    /** Widening keeps the scale of {@code numeric(p, s)}, and cannot lead to the precision 0. */
+    private static DefaultRounding findRounding(SqlType type) {
+        boolean hasOriginalDigits = type.kind() == TypeKind.NUMERIC ? type.precision() >= 0 : type.precision() == 0;
+        return hasOriginalDigits ? DefaultRounding.TO_CURRENT_TYPE : DefaultRounding.TO_FORMER_TYPE;
+    }
+}
