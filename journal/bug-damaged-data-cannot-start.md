@@ -26,5 +26,5 @@ Only stages that insert new keys are validated: checking the retractions of ever
 **Cost.** After the upgrade, reads scan their tables until the indexes are rebuilt, and writes of tables with unique constraints wait for one scan
 of those tables and their keys. Validating a stage looks up its retracted rows too. The manifest has version 2, and the cluster state a new component.
 
-**Tests.** `ReleaseCompatibilityTest` opens two directories that 0.3.0 damaged, which `KilledReleaseRecorder` wrote. `InvalidChangeTest` and
-`DataUpgradeTest` cover the parts.
+**Tests.** `ReleaseCompatibilityTest` opens two directories that 0.3.0 damaged, which `KilledReleaseRecorder` wrote. `InvalidChangeTest` covers the workers' part.
+Since 0.5.0 the sequencer holds no writes back, because clients are admitted only [after the repair](cluster-version.md).

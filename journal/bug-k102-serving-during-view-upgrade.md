@@ -8,4 +8,4 @@
 
 **Fix.** A gateway reports `catching_up` until its catalog has none, and a restore waits up to 30 s for that.
 
-**Test.** `EarlierBackupTest.startAwaitsTheUpgradeOfViews`.
+**Test.** `ReleaseCompatibilityTest.admitsClientsOnlyAfterConvertingTheDefinitionsAndOutcomesOfRelease2`, since the [cluster version](cluster-version.md) replaced this check.

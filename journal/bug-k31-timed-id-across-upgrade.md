@@ -16,6 +16,8 @@ workers.
 
 A timed id from before the point up to which an earlier release has discarded outcomes now counts as too old.
 
+Since 0.5.0 the upgrade copies those rows to the other table once, in the commit that raises the [cluster version](cluster-version.md), and gateways read one key.
+
 ## Test
 
-`OutcomeLookUpTest.findsTimedIdAmongPermanentOutcomes`.
+`ReleaseCompatibilityTest.admitsClientsOnlyAfterConvertingTheDefinitionsAndOutcomesOfRelease2`.

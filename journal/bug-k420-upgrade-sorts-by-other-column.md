@@ -7,7 +7,7 @@ column that is now called `cost`. PostgreSQL keeps the original column. Release 
 
 **Cause.** Release 0.2.0 removed an ORDER BY without LIMIT from the stored plan, and recorded no named columns. The upgrade has only the text and the current names.
 
-**No fix exists.** Release 0.2.0 ran two scripts with the same rows. One was the above. The other created the table with the final names, and renamed the table three times. In their backups the catalog's version,
+**No upgrade can keep the view.** Release 0.2.0 ran two scripts with the same rows. One was the above. The other created the table with the final names, and renamed the table three times. In their backups the catalog's version,
 every table, the view and the rows are equal byte for byte; only the order of the table map differs. The right answers are `1, 2` and `2, 1`, and the upgrade gives `2, 1` for both.
 
 | Alternative | Objection |
@@ -17,4 +17,8 @@ every table, the view and the rows are equal byte for byte; only the order of th
 | Keep the unsorted plan | The order is then wrong for both scripts, as in [K55](bug-k55-upgrade-keeps-old-plans.md) |
 | Infer the rename from the name of an index | A user can choose any name, and it does not show whether the view is older than the rename |
 
-**Test.** `UpgradedDefinitionsTest.viewKeepsItsSortColumnAfterAnExchangeOfNames` is expected to fail.
+**Fix in 0.5.0.** The second alternative, with an upgrade step: a refusal is better than a wrong order. For a view of 0.2.0 with ORDER BY, `ViewReplanner` accepts an inexact reading only if no other
+assignment of the names that the stored plan confirms equally gives another plan. A view whose select list names its sort column keeps working. The bug was wider than first described: it affected `SELECT *`, and
+the rows of a view with a LIMIT over such a view. Clusters that 0.4.0 has upgraded have lost the evidence.
+
+**Tests.** `refusesASortByAColumnThatTheSelectListDoesNotName` in `ViewUpgradeTest`, and `UpgradedDefinitionsTest`.

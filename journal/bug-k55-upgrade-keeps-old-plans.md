@@ -14,11 +14,22 @@ The text alone does not say what a view means. Tables and columns may have been 
 fixed into the plan. `ViewReplanner` hides later columns and relations, tries former names (`FormerNames`) and contexts (`CreationContexts`), and takes the
 candidate whose `PlanTerms` are closest to the stored plan's. If none binds, or two readings are as likely, the view fails its reads with 0A000 and the remedy.
 
-**Open: rounded defaults.** Defaults and checks have no stored text. For `numeric(5,2) DEFAULT 1.234`, release 0.2.0 stored the constant 1.23, and widening
+**Rounded defaults, left open by 0.4.0.** Defaults and checks have no stored text. For `numeric(5,2) DEFAULT 1.234`, release 0.2.0 stored the constant 1.23, and widening
 relabeled it as `numeric`. That catalog equals the one of `numeric DEFAULT 1.23`, so no upgrade can return 1.234 for one and 1.23 for the other, and a refusal would
 break every correct numeric default. Refusing only a later widening is no safe answer either: a column records no release, and the
 exact `numeric(5,2) DEFAULT 1.23` of any release is stored alike, so it would refuse a statement that 0.3.0 ran correctly. Setting the default again repairs it.
 
-**Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components.
+**Rounded defaults, fixed in 0.5.0.** Once a documented upgrade step was allowed, the refusal became the fix. `RoundedDefaults` runs once, in the commit that raises the
+[cluster version](cluster-version.md).
 
-**Tests.** `ViewUpgradeTest`, with random renames. `UpgradedDefinitionsTest` restores a backup of 0.2.0, and has the rounded default as an expected failure.
+- The plan was to refuse every default that ends in a cast. Reading 0.2.0 showed that it only relabeled the old conversion, so an expression such as `now()` still has its operand, and is repaired instead.
+- A constant of a type with fractional digits is marked. Writes that use it get 0A000 if the column may have been widened already; otherwise the widening does.
+- Only clusters that ran 0.2.0 are affected. A `purgeTimestamp` above 1 shows that only after the release had run for a whole outcome retention, and the serving time is no evidence, because the new
+  controller advances it before the step runs. Until they expire, though, the outcomes of its sessions are among the permanent ones, under names that start with a node id: one range read for each node.
+- A backup of 0.3.0 or 0.4.0 from such a young cluster has neither sign. There, only a table with an unnamed NOT NULL constraint is recognized.
+- A text default can have lost trailing spaces. Its catalog equals that of every correct text default, so it is not refused.
+
+**Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components, and `ColumnDefinition` one.
+A correct `numeric DEFAULT 0` of 0.2.0 must be set again.
+
+**Tests.** `ViewUpgradeTest`, with random renames, and `RoundedDefaultsTest`. `UpgradedDefinitionsTest` restores a backup of 0.2.0, and `ReleaseCompatibilityTest` opens its data directory.

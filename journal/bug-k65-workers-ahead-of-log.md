@@ -32,7 +32,7 @@ Heartbeats have one more component each way.
 whose every replica moved after the survivor went down, because the drained disks may be gone. If such a log ends before the workers' history, the cluster needs a backup.
 
 **Tests.** `ForceRejoinTest`, `ClusterControllerTest.newLeaderKeepsTheLogUntilEveryPartitionIsServed`, and `CheckpointRollbackTest`, which compares with a replica that
-never had the later entries. Its `returnsToATimestampBeforeItsHistoryIsExpectedToFail` shows what remains.
+never had the later entries. Its `refusesATimestampBeforeItsHistory` shows what remains, which `docs/limits.md` lists as a limit: no disk has that history.
 
 | Reverted for a check | Tests that failed |
 |---|---|

@@ -17,7 +17,7 @@ To check the list of fixes, each earlier release stored the queries of the SQL t
 no reading gave the stored plan exactly. Before it refuses, the replanner now searches for a reading that equals the stored plan apart from those (`UnorderedPlan`). It accepts that reading
 unless moving one name to another column gives a second such plan.
 
-**Open.** The stored plan of 0.2.0 lacks a column that only a view's ORDER BY names. If the rest of that plan shows that the name has moved, the view is refused; otherwise see
+**What remains is an upgrade step.** The stored plan of 0.2.0 lacks a column that only a view's ORDER BY names. Such a view is refused; see
 [K420](bug-k420-upgrade-sorts-by-other-column.md). A view is also refused if another fix changes its plan while its names or its context are in doubt. Keeping the stored plan then would keep a wrong answer.
 
-**Tests.** `UpgradedDefinitionsTest`, and `keepsAPlanThatNoFixAffects` and `addsASortAfterNamesWereExchanged` in `ViewUpgradeTest`, which has the remainder as an expected failure.
+**Tests.** `UpgradedDefinitionsTest`, and `keepsAPlanThatNoFixAffects` and `addsASortAfterNamesWereExchanged` in `ViewUpgradeTest`.

@@ -14,7 +14,7 @@ class RoundedDefaultsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            numeric DEFAULT 0                  | true
+            numeric DEFAULT 0.5                | true
             timestamp(3) DEFAULT '2027-01-01'  | true
             interval DEFAULT '1 s'             | true
             time DEFAULT '12:00'               | true
@@ -49,7 +49,7 @@ class RoundedDefaultsTest {
                 "COPY rates (id) FROM STDIN"
             })
     void refusesEveryUseAfterOtherChangesOfTheColumn(String write) {
-        PlannerFixture fixture = upgradeTable("numeric DEFAULT 1", true)
+        PlannerFixture fixture = upgradeTable("numeric DEFAULT 1.5", true)
                 .applyDdl("ALTER TABLE rates ALTER amount SET NOT NULL, ADD note text, ALTER amount TYPE numeric");
 
         assertThat(fixture.describeError(write)).startsWith("0A000");

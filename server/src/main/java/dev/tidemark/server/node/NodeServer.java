@@ -244,7 +244,7 @@ final class NodeServer implements AutoCloseable {
                         && running.isReady()
                         && !controller.getLeaderClient().hasStopped());
         if (outageReason == null && running != null && running.awaitsUpgrade()) {
-            return createStatus(State.CATCHING_UP, "the cluster's data is being upgraded to this release");
+            return createStatus(State.STARTING, "the cluster's data is being upgraded to this release");
         }
         if (outageReason != null || assigned == null || !isGatewayReady) {
             return createStatus(

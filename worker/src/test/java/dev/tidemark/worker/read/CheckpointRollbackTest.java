@@ -1,7 +1,6 @@
 package dev.tidemark.worker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
@@ -248,9 +247,8 @@ class CheckpointRollbackTest {
         }
     }
 
-    /** Expected to fail: without a retained checkpoint this is K65, and the outer assertion passes only while it is open. */
     @Test
-    void returnsToATimestampBeforeItsHistoryIsExpectedToFail() throws IOException {
+    void refusesATimestampBeforeItsHistory() throws IOException {
         TestLog log = new TestLog(1);
         log.appendEntry(TestSchema.createCatalogChange(TestSchema.TOTALS));
         ClusterState state = computeState(log);
@@ -259,7 +257,7 @@ class CheckpointRollbackTest {
             log.applyTo(replica.getReplica());
             String obstacle = replica.tryRollBack(state);
 
-            assertThatThrownBy(() -> assertThat(obstacle).isNull()).hasMessageContaining("history starts");
+            assertThat(obstacle).contains("history starts");
         }
     }
 
