@@ -85,6 +85,7 @@ public enum SqlState {
     /** Nothing was or will be written under the request id. */
     REQUEST_FENCED("55000"),
     CANT_CHANGE_RUNTIME_PARAM("55P02"),
+    LOCK_NOT_AVAILABLE("55P03"),
     QUERY_CANCELED("57014"),
     ADMIN_SHUTDOWN("57P01"),
     CANNOT_CONNECT_NOW("57P03", true),

@@ -27,7 +27,6 @@ import dev.tidemark.gateway.coordinator.ClusterSource;
 import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
-import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Progress;
 import dev.tidemark.gateway.coordinator.Statement;
@@ -356,7 +355,12 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         public void enableAtomicMode() {}
 
         @Override
-        public void lockRows(LockingClauses clauses, Cancellation cancellation) {}
+        public Statement lockRows(Statement statement, Cancellation cancellation) {
+            return statement;
+        }
+
+        @Override
+        public void releaseLocks() {}
 
         @Override
         public void endBufferedTransaction(TransactionId id) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,8 +211,13 @@ public final class LiveTransaction implements AutoCloseable {
             BiFunction<DataSource, StreamedQuery, UpdateCursor> opener) {
         StreamedQuery query = streamedQueries.add(index, plan, context);
         DataSource committed = new ValidatedSource(host.getSource(catalog), catalog, query.getReads());
+        return openCursor(index, committed, source -> opener.apply(source, query));
+    }
+
+    /** Returns the rows that {@code opener} computes from {@code committed} with the changes before the statement at {@code index}. */
+    public UpdateCursor openCursor(int index, DataSource committed, Function<DataSource, UpdateCursor> opener) {
         Overlay visible = index == succeededCount ? overlay : overlay.createForCursor(statements.subList(0, index));
-        return visible.openCursor(committed, catalog, timestamp, source -> opener.apply(source, query));
+        return visible.openCursor(committed, catalog, timestamp, opener);
     }
 
     /** Makes any change to {@code reads} a conflict. */
@@ -227,14 +233,8 @@ public final class LiveTransaction implements AutoCloseable {
         streamedQueries.inheritReads(earlier.streamedQueries);
     }
 
-    /** Makes it a conflict to update or delete a committed row of {@code tableIds} that has been read so far. */
-    public void requireReadRowsUnchanged(Set<Integer> tableIds) {
-        if (tableIds.isEmpty()) {
-            return;
-        }
-        ReadSet reads = collectStatementReads();
-        reads.addAll(streamedQueries.collectReads());
-        reads.removeTables(tableId -> !tableIds.contains(tableId));
+    /** Makes it a conflict to change a committed row among {@code reads}, which stay separate from all other reads. */
+    public void requireRowsUnchanged(ReadSet reads) {
         streamedQueries.addLockedReads(reads);
     }
 

@@ -119,11 +119,11 @@ public final class ReadSet {
     }
 
     /** Returns whether {@code source} has an update in {@code (afterTimestamp, timestamp]} that one of the reads selects. */
-    boolean hasChanges(DataSource source, long afterTimestamp, long timestamp, boolean ignoresInsertions) {
+    public boolean hasChanges(DataSource source, long afterTimestamp, long timestamp) {
         for (ReadSpec spec : toSpecs()) {
             try (UpdateCursor changes = source.readChanges(spec, afterTimestamp, timestamp)) {
                 for (List<Update> batch = changes.next(); batch != null; batch = changes.next()) {
-                    if (batch.stream().anyMatch(update -> update.diff() < 0 || !ignoresInsertions)) {
+                    if (!batch.isEmpty()) {
                         return true;
                     }
                 }

@@ -93,12 +93,9 @@ final class StreamedQueries {
                 context.settings());
     }
 
-    /** Adds a query without a plan that sees no statement, and that only a retraction among {@code reads} invalidates. */
+    /** Adds a query without a plan that sees no statement, and that any change to {@code reads} invalidates. */
     void addLockedReads(ReadSet reads) {
-        StreamedQuery query = new StreamedQuery(0, null, StatementContext.EMPTY);
-        query.ignoreInsertions();
-        query.getReads().addAll(reads);
-        queries.addFirst(query);
+        queries.addFirst(new StreamedQuery(0, null, StatementContext.EMPTY, reads));
     }
 
     /** Makes any change to the reads of {@code earlier} a conflict. They are shared, because open cursors still add to them. */
@@ -178,7 +175,7 @@ final class StreamedQueries {
                 && (partial == null
                         ? previousChanges.equals(listChanges(statements))
                         : !partial.hasCorrectionsAfter(validatedTimestamp))
-                && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp, false)) {
+                && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp)) {
             return true;
         }
         if (partial != null) {

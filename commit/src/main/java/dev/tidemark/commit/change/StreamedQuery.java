@@ -29,7 +29,6 @@ public final class StreamedQuery {
     /** Whether a row that caused the received error is gone, so that only a new evaluation tells whether another one causes it. */
     private boolean hasRetractedError;
 
-    private boolean ignoresInsertions;
     private long countedReadBytes;
 
     /** The query sees the first {@code statementIndex} statements of its transaction. */
@@ -80,10 +79,6 @@ public final class StreamedQuery {
         return plan != null;
     }
 
-    void ignoreInsertions() {
-        ignoresInsertions = true;
-    }
-
     int getStatementIndex() {
         return statementIndex;
     }
@@ -109,7 +104,7 @@ public final class StreamedQuery {
 
     /** Returns whether the result at {@code timestamp} is still that at {@code previousTimestamp}. */
     boolean advanceTimestamp(DataSource source, long previousTimestamp, long timestamp, TransactionHost host) {
-        if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp, ignoresInsertions)) {
+        if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp)) {
             return true;
         }
         if (plan == null || (needsDigest() && received == null)) {

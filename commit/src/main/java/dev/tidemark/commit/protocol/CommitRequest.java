@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param plans those plans of the statements that the sequencer may not have yet
  * @param error the error of the last statement at {@code readTimestamp}, if it fails
  * @param newCatalog the catalog that takes effect with the last transaction
- * @param locks present if the first transaction made a locking read
+ * @param locks present if a statement has a locking clause
  */
 public record CommitRequest(
         long readTimestamp,

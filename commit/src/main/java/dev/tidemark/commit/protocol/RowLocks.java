@@ -3,24 +3,38 @@ package dev.tidemark.commit.protocol;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the locking reads of a transaction returned. It commits only if no other transaction that locked one of these rows has
- * committed since {@code snapshotTimestamp}.
+ * The part of a commit request that concerns row locks. The commit ends the lease of {@code ownerId}.
  *
- * @param rowIds the {@link ChangeCursor#combineIdentity} of each row. A collision of hashes costs only a 40001.
- * @param tableIds the tables of which every row is locked
+ * @param held present if the transaction has returned rows under locks
+ * @param required present if a statement with a locking clause is evaluated at the commit timestamp
  */
-public record RowLocks(long snapshotTimestamp, List<Long> rowIds, List<Integer> tableIds) {
-    /** A transaction that locks more rows locks their whole tables instead. */
-    public static final int MAX_ROW_COUNT = 16_384;
-
-    public static final SqlError CONFLICT = SqlError.of(
+public record RowLocks(
+        long ownerId, @Nullable Held held, @Nullable Required required) {
+    public static final SqlError LEASE_LOST = SqlError.of(
                     SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: a concurrent transaction may have locked a row that this transaction locked")
+                    "could not serialize access: this transaction lost its row locks, and another one may have locked one of the rows")
             .withHint("Retry the transaction.");
 
-    public static int getTableId(long rowId) {
-        return (int) (rowId >> Integer.SIZE);
+    /**
+     * The locks that the transaction relies on. If their lease was lost, it commits only if no conflicting lock is held, or has
+     * committed since {@code grantTimestamp}.
+     *
+     * @param grantTimestamp that of the first grant
+     * @param rows empty if there are more than {@link #MAX_LISTED_COUNT}
+     * @param tableIds the tables of the locks, if {@code rows} omits them. The loss of the lease then always prevents the commit.
+     */
+    public record Held(long grantTimestamp, List<RowLock> rows, List<Integer> tableIds) {
+        public static final int MAX_LISTED_COUNT = 16_384;
     }
+
+    /**
+     * The locks that must be available at the commit timestamp.
+     *
+     * @param rows those at the read timestamp of the request. They are absent until the sequencer has reported a lock in one of
+     *     {@code tableIds}, because only a request without them can be folded.
+     */
+    public record Required(List<Integer> tableIds, @Nullable List<RowLock> rows) {}
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
 public sealed interface SequencerRequest
         permits CommitRequest,
+                LockRequest,
                 SequencerRequest.Barrier,
                 SequencerRequest.Fence,
                 SequencerRequest.OpenStage,

@@ -3,7 +3,9 @@ package dev.tidemark.commit.protocol;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.codec.Tag;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The answer of the sequencer. */
@@ -36,6 +38,25 @@ public sealed interface SequencerResponse {
 
     /** The answer to {@link SequencerRequest.ClaimRows}. The claims have descriptions only if the request had one. */
     record OlderClaims(List<SequencerRequest.ClaimRows> claims) implements SequencerResponse {}
+
+    /**
+     * The answer to a {@link LockRequest.Acquire}, whose locks are held from {@code timestamp} on.
+     *
+     * @param candidateCount how many of the candidates were either locked or skipped
+     * @param skippedIds a lock id of each skipped candidate
+     * @param changedIds those of the locked rows that may have changed since the read timestamp
+     */
+    @Tag(0x6C0C0004)
+    record LocksGranted(long timestamp, int candidateCount, Set<Long> skippedIds, Set<Long> changedIds)
+            implements SequencerResponse {}
+
+    /**
+     * Another transaction holds a conflicting lock in {@code tableId}. A commit request has written nothing.
+     *
+     * @param mayWait false if the lock was requested with NOWAIT
+     */
+    @Tag(0x6C0C0005)
+    record LockUnavailable(int tableId, boolean mayWait) implements SequencerResponse {}
 
     /** The request may or may not have taken effect. */
     record Indeterminate() implements SequencerResponse {}

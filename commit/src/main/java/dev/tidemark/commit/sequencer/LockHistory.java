@@ -2,12 +2,17 @@ package dev.tidemark.commit.sequencer;
 
 import com.google.common.collect.Maps;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.sql.expression.RowLockIds;
+import dev.tidemark.sql.syntax.LockingClause;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +30,8 @@ final class LockHistory {
     private final Long2LongLinkedOpenHashMap rowTimestamps = new Long2LongLinkedOpenHashMap();
     /** By table id, when the whole table or a row that is evicted was last locked. */
     private final Int2LongOpenHashMap allRowsTimestamps = new Int2LongOpenHashMap();
-    /** By table id, when any of its rows was last locked. */
-    private final Int2LongOpenHashMap anyRowTimestamps = new Int2LongOpenHashMap();
 
-    /** The stored form. {@code rowTimestamps} has the timestamp of each of {@code rowIds}, in ascending order. */
+    /** The stored form. {@code rowTimestamps} has the timestamp of each of {@code rowIds}, in ascending order. Only release 0.4.0 fills {@code anyRowTimestamps}. */
     record Snapshot(
             long startTimestamp,
             List<Long> rowIds,
@@ -48,7 +51,6 @@ final class LockHistory {
                     snapshot.rowTimestamps().get(index).longValue());
         }
         allRowsTimestamps.putAll(snapshot.allRowsTimestamps());
-        anyRowTimestamps.putAll(snapshot.anyRowTimestamps());
     }
 
     /** Returns the locks after {@code since}, which is the oldest snapshot that a transaction can still have. */
@@ -66,29 +68,56 @@ final class LockHistory {
                 rowIds,
                 timestamps,
                 new TreeMap<>(Maps.filterValues(allRowsTimestamps, timestamp -> timestamp > since)),
-                new TreeMap<>(Maps.filterValues(anyRowTimestamps, timestamp -> timestamp > since)));
+                Map.of());
     }
 
-    boolean hasConflict(RowLocks locks) {
-        long snapshot = locks.snapshotTimestamp();
-        return snapshot < startTimestamp
-                || locks.tableIds().stream().anyMatch(tableId -> anyRowTimestamps.get(tableId.intValue()) > snapshot)
-                || locks.rowIds().stream()
-                        .anyMatch(rowId -> rowTimestamps.get(rowId.longValue()) > snapshot
-                                || allRowsTimestamps.get(RowLocks.getTableId(rowId)) > snapshot);
+    static ControlRecord.RowsLocked createRecord(RowLocks.Held locks, long commitTimestamp) {
+        return new ControlRecord.RowsLocked(
+                commitTimestamp,
+                locks.rows().stream()
+                        .map(lock -> computeRowId(lock, lock.mode()))
+                        .toList(),
+                locks.tableIds());
+    }
+
+    /** Returns whether a lock that conflicts with {@code locks} may have committed since their first grant. */
+    boolean hasConflict(RowLocks.Held locks) {
+        long grantTimestamp = locks.grantTimestamp();
+        return grantTimestamp < startTimestamp
+                || !locks.tableIds().isEmpty()
+                || locks.rows().stream()
+                        .anyMatch(lock -> hasRowConflict(lock, grantTimestamp)
+                                || allRowsTimestamps.get(lock.tableId()) > grantTimestamp);
+    }
+
+    /** Returns whether this history has a lock that conflicts with {@code lock}, and that committed after {@code timestamp}. */
+    boolean hasRowConflict(RowLock lock, long timestamp) {
+        return Arrays.stream(LockingClause.Mode.values())
+                .anyMatch(mode ->
+                        mode.conflictsWith(lock.mode()) && rowTimestamps.get(computeRowId(lock, mode)) > timestamp);
+    }
+
+    /** A row has one id for each mode. A collision of hashes costs only a 40001 after the loss of a lease. */
+    private static long computeRowId(RowLock lock, LockingClause.Mode mode) {
+        int modeOffset = switch (mode) {
+            case UPDATE -> 0;
+            case NO_KEY_UPDATE -> 1;
+            case SHARE -> 2;
+            case KEY_SHARE -> 3;
+        };
+        return ChangeCursor.combineIdentity(lock.tableId(), RowLockIds.getSecondKeyHash(lock.id()) + modeOffset);
     }
 
     void recordCommit(ControlRecord.RowsLocked locks) {
         long timestamp = locks.timestamp();
         for (int tableId : locks.tableIds()) {
             allRowsTimestamps.put(tableId, timestamp);
-            anyRowTimestamps.put(tableId, timestamp);
         }
         for (long rowId : locks.rowIds()) {
-            anyRowTimestamps.put(RowLocks.getTableId(rowId), timestamp);
+
             rowTimestamps.putAndMoveToLast(rowId, timestamp);
             if (rowTimestamps.size() > MAX_ROW_COUNT) {
-                int evictedTableId = RowLocks.getTableId(rowTimestamps.firstLongKey());
+                int evictedTableId = (int) (rowTimestamps.firstLongKey() >> Integer.SIZE);
                 allRowsTimestamps.mergeLong(evictedTableId, rowTimestamps.removeFirstLong(), Math::max);
             }
         }

@@ -11,7 +11,7 @@ import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
-import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -57,7 +57,7 @@ public final class Sequencer {
     private final RowLeases leases = new RowLeases();
     private final FoldQueue foldQueue = new FoldQueue();
     private final StageCommitQueue stageCommits;
-    private final LockHistory locks;
+    private final LockManager locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
     private long lastBatchMicros;
@@ -88,7 +88,7 @@ public final class Sequencer {
      */
     Sequencer(
             ClusterState state,
-            LockHistory locks,
+            LockHistory lockHistory,
             long usedTimestamp,
             long maxTailBytes,
             SequencerClock clock,
@@ -99,7 +99,7 @@ public final class Sequencer {
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
         stageCommits = new StageCommitQueue(clock);
-        this.locks = locks;
+        locks = new LockManager(lockHistory, tail, entryWriter, clock);
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
     }
@@ -116,6 +116,7 @@ public final class Sequencer {
                     resumeDeferredCommits();
                 }
             }
+            case LockRequest lockRequest -> locks.submitRequest(lockRequest, recipient);
             case SequencerRequest.AppendChunk chunk -> pendingChunks.add(new Pending<>(chunk, recipient));
             case SequencerRequest.Barrier barrier -> entryWriter.sendAfterCommit(recipient, appendBarrier(barrier));
             case SequencerRequest.Fence fence -> entryWriter.sendAfterCommit(recipient, appendFence(fence));
@@ -148,6 +149,7 @@ public final class Sequencer {
         }
         catalogReservation.expireReservation(nowMicros);
         leases.expireLeases(nowMicros);
+        locks.expireLeasesAndWaits(nowMicros);
         resumeDeferredCommits();
         // The commits that a reservation deferred are older, but must not starve these.
         for (boolean isFirst = true; !foldQueue.isEmpty() && (isFirst || hasStepsInSlice()); isFirst = false) {
@@ -211,6 +213,7 @@ public final class Sequencer {
         reservations.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
         catalogReservation.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
         foldQueue.listCommits().forEach(pending -> recipients.add(pending.recipient()));
+        recipients.addAll(locks.listRecipients());
         return recipients;
     }
 
@@ -249,6 +252,9 @@ public final class Sequencer {
         }
         stageCommits.recordResponse(request, response);
         entryWriter.sendAfterCommit(pending.recipient(), response);
+        if (request.locks() != null) {
+            locks.resumeWaiters();
+        }
     }
 
     /** Returns null if the request waits, for a reservation or to be folded. */
@@ -275,7 +281,13 @@ public final class Sequencer {
         }
         FoldEvaluator.Result result =
                 foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
-        return result == null ? handleMismatch(pending, isResumed) : commitUnlessDeferred(pending, result);
+        boolean isMismatch = result == null
+                || (result.foldedUpdateCount() > 0
+                        && request.locks() != null
+                        && locks.preventsFolding(request.locks()));
+        return isMismatch
+                ? handleMismatch(pending, isResumed)
+                : commitUnlessDeferred(pending, Objects.requireNonNull(result));
     }
 
     private boolean tryDefer(PendingCommit pending, List<Effect> effects) {
@@ -332,8 +344,8 @@ public final class Sequencer {
                 return new SequencerResponse.Refused(OutcomeErrors.createPossiblyRestored(id));
             }
         }
-        if (request.locks() != null && locks.hasConflict(request.locks())) {
-            return new SequencerResponse.Refused(RowLocks.CONFLICT);
+        if (request.locks() != null && locks.checkCommit(request.locks()) instanceof SequencerResponse response) {
+            return response;
         }
         CommitRequest.StageCommit stage = request.stage();
         if (stage == null) {
@@ -357,13 +369,8 @@ public final class Sequencer {
             reservations.handOverReservation(request, result.hasChanges());
         }
         metrics.transactions().increment(timestamps.size());
-        if (request.locks() != null && !timestamps.isEmpty()) {
-            ControlRecord.RowsLocked locked = new ControlRecord.RowsLocked(
-                    timestamps.getFirst(),
-                    request.locks().rowIds(),
-                    request.locks().tableIds());
-            locks.recordCommit(locked);
-            entryWriter.appendControl(locked);
+        if (request.locks() != null) {
+            locks.recordCommit(request.locks(), timestamps);
         }
         SequencerResponse.Folded folded = null;
         if (result.foldedUpdateCount() > 0) {

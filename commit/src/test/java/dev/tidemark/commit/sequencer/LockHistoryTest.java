@@ -2,12 +2,14 @@ package dev.tidemark.commit.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.sql.syntax.LockingClause.Mode;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LockHistoryTest {
     private static final long START_TIMESTAMP = 10;
@@ -36,6 +38,17 @@ class LockHistoryTest {
         assertThat(history.hasConflict(lockRow(TABLE_ID + 1, -1, 19))).isFalse();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void committedLockConflictsOnlyInConflictingModes(Mode committedMode) {
+        recordCommit(lockRow(TABLE_ID, 1, committedMode, START_TIMESTAMP), 20);
+        for (Mode mode : Mode.values()) {
+            assertThat(history.hasConflict(lockRow(TABLE_ID, 1, mode, 19)))
+                    .isEqualTo(mode.conflictsWith(committedMode));
+            assertThat(history.hasConflict(lockRow(TABLE_ID, 1, mode, 20))).isFalse();
+        }
+    }
+
     @Test
     void snapshotGivesTheSameAnswersFromItsStart() {
         Random random = new Random(1);
@@ -46,24 +59,30 @@ class LockHistoryTest {
         LockHistory restored = new LockHistory(history.takeSnapshot(since));
 
         for (int count = 0; count < 10_000; count++) {
-            RowLocks locks = drawLocks(random, random.nextLong(2 * since));
+            RowLocks.Held locks = drawLocks(random, random.nextLong(2 * since));
             assertThat(restored.hasConflict(locks))
-                    .isEqualTo(locks.snapshotTimestamp() < since || history.hasConflict(locks));
+                    .isEqualTo(locks.grantTimestamp() < since || history.hasConflict(locks));
         }
     }
 
-    private void recordCommit(RowLocks locks, long timestamp) {
-        history.recordCommit(new ControlRecord.RowsLocked(timestamp, locks.rowIds(), locks.tableIds()));
+    private void recordCommit(RowLocks.Held locks, long timestamp) {
+        history.recordCommit(LockHistory.createRecord(locks, timestamp));
     }
 
-    private static RowLocks drawLocks(Random random, long snapshotTimestamp) {
+    private static RowLocks.Held drawLocks(Random random, long snapshotTimestamp) {
         int tableId = TABLE_ID + random.nextInt(10);
         return random.nextInt(10) == 0
-                ? new RowLocks(snapshotTimestamp, List.of(), List.of(tableId))
+                ? new RowLocks.Held(snapshotTimestamp, List.of(), List.of(tableId))
                 : lockRow(tableId, random.nextInt(5), snapshotTimestamp);
     }
 
-    private static RowLocks lockRow(int tableId, int keyHash, long snapshotTimestamp) {
-        return new RowLocks(snapshotTimestamp, List.of(ChangeCursor.combineIdentity(tableId, keyHash)), List.of());
+    private static RowLocks.Held lockRow(int tableId, int keyHash, long snapshotTimestamp) {
+        return lockRow(tableId, keyHash, Mode.UPDATE, snapshotTimestamp);
+    }
+
+    /** The ids of one row in all modes are consecutive, so the hashes of two rows differ by more. */
+    private static RowLocks.Held lockRow(int tableId, int keyHash, Mode mode, long grantTimestamp) {
+        long lockId = (long) keyHash * Mode.values().length << Integer.SIZE;
+        return new RowLocks.Held(grantTimestamp, List.of(new RowLock(tableId, lockId, mode)), List.of());
     }
 }

@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transaction} on the cluster. */
-final class ClusterTransaction implements Transaction {
+final class ClusterTransaction implements Transaction, LockAcquisition.Host {
     private final Services services;
     private final TransactionState state;
     /** The statements of the workspace whose results the client has received, including the discarded ones. */
@@ -47,7 +47,6 @@ final class ClusterTransaction implements Transaction {
     /** Whether the commit may find a duplicate key that already was one at the snapshot. */
     private boolean hasUncheckedKeys;
 
-    private @Nullable LockSet locks;
     /** Why the earlier queries cannot be validated. The transaction can go on reading, but cannot commit a write. */
     private @Nullable SqlError validationError;
     /** Holds the snapshot for open cursors, which may outlive the workspace. */
@@ -78,9 +77,7 @@ final class ClusterTransaction implements Transaction {
     @Override
     public ReadPosition.RetainedSource retainSource(Cancellation cancellation) {
         beginCall(cancellation);
-        Workspace current = openWorkspace();
-        removeUnanswered(current);
-        return ReadPosition.RetainedSource.create(current.getLive());
+        return ReadPosition.RetainedSource.create(openAnsweredWorkspace().getLive(), state);
     }
 
     private UpdateCursor openQuery(Statement statement) {
@@ -162,8 +159,7 @@ final class ClusterTransaction implements Transaction {
             Workspace current, Statement statement, ExecutablePlan plan, boolean isCheap) {
         LiveTransaction live = current.getLive();
         int index = bufferedSteps.size();
-        int writeCount = statement.readPosition() instanceof ReadPosition position ? position.writeCount() : index;
-        int readIndex = writeCount < writeIndexes.size() ? writeIndexes.getInt(writeCount) : index;
+        int readIndex = findReadIndex(statement);
         RetainedQueries retained = state.getRetainedQueries();
         if (isCheap && readIndex == index && live.mayCarryQuery() && retained.tryRetainQuery(statement, plan, true)) {
             StatementOutput output = evaluateNext(current, statement, live::tryEvaluateQuery);
@@ -179,7 +175,7 @@ final class ClusterTransaction implements Transaction {
             } else {
                 current.getDependencies().addUnretainedPlan(plan);
             }
-            return openCursor(plan, statement, source, query);
+            return state.registerCursor(openCursor(plan, statement, source, query));
         });
     }
 
@@ -370,25 +366,58 @@ final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public void lockRows(LockingClauses clauses, Cancellation cancellation) {
+    public Statement lockRows(Statement statement, Cancellation cancellation) {
+        boolean takesSnapshot = snapshot == null;
+        requireCommit(cancellation);
+        return new LockAcquisition(this, state.getLocks(), statement, takesSnapshot).lockRows();
+    }
+
+    /** Makes the commit validate the transaction and record its outcome, even if it has no write. */
+    void requireCommit(Cancellation cancellation) {
         beginCall(cancellation);
-        Workspace current = openWorkspace();
-        Catalog catalog = current.getLive().getCatalog();
-        LockSet lockSet = locks == null ? new LockSet() : locks;
-        locks = lockSet;
+        openWorkspace();
         if (bufferedSteps.isEmpty()) {
             // A commit needs a statement, and a streamed query is none.
-            removeUnanswered(current);
-            undoStatements(current, 0);
+            undoStatements(openAnsweredWorkspace(), 0);
         }
-        for (LockingClauses.Read read : clauses.planReads(catalog)) {
-            TableDefinition table = catalog.getTable(read.tableId());
-            if (read.rows() == null) {
-                lockSet.addUntracedTable(table.id());
-            } else {
-                executeQuery(read.rows(), cancellation).drain(update -> lockSet.addRow(table, update.row()));
-            }
+    }
+
+    @Override
+    public void releaseLocks() {
+        if (state.findLocks() instanceof TransactionLocks locks) {
+            locks.endLease();
         }
+    }
+
+    @Override
+    public Workspace openAnsweredWorkspace() {
+        Workspace current = openWorkspace();
+        removeUnanswered(current);
+        return current;
+    }
+
+    @Override
+    public int findReadIndex(Statement statement) {
+        return statement.readPosition() instanceof ReadPosition position && position.writeCount() < writeIndexes.size()
+                ? writeIndexes.getInt(position.writeCount())
+                : bufferedSteps.size();
+    }
+
+    @Override
+    public boolean tryAdvanceSnapshot() {
+        if (state.hasOpenCursor() || validationError != null) {
+            return false;
+        }
+        Workspace current = Objects.requireNonNull(workspace);
+        ClusterSnapshot latest = services.snapshots().refreshSnapshot(state.getCancellation());
+        // A catch-up that fails cannot be undone, not even by ROLLBACK TO SAVEPOINT.
+        workspace = null;
+        fatalError = ReceivedResult.CONFLICT;
+        current.advanceOrClose(latest);
+        workspace = current;
+        fatalError = null;
+        Objects.requireNonNull(snapshot).moveTo(latest.timestamp());
+        return true;
     }
 
     @Override
@@ -456,10 +485,7 @@ final class ClusterTransaction implements Transaction {
         if (started != null && !hasEvaluatedLastStatements) {
             removeUnanswered(started);
         }
-        if (started != null && locks != null && !locks.isEmpty()) {
-            started.setLocks(locks.toRowLocks(getReadTimestamp()));
-            started.getLive().requireReadRowsUnchanged(locks.getUntracedTableIds());
-        }
+
         workspace = null;
         List<Step> allSteps = new ArrayList<>(bufferedSteps);
         allSteps.addAll(steps);
@@ -491,6 +517,7 @@ final class ClusterTransaction implements Transaction {
 
     @Override
     public void close() {
+        releaseLocks();
         closeWorkspace();
         state.getLimits().memory().close();
         if (snapshot != null) {

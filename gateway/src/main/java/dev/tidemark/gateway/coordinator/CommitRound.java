@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
@@ -45,6 +46,7 @@ final class CommitRound {
     private final RecordedOutcomes outcomes;
     private final ReservationPolicy reservations;
     private final JoinedRowLease lease;
+    private final RequiredLocks requiredLocks;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
@@ -68,6 +70,7 @@ final class CommitRound {
         long ownerId = services.platform().generateRandom();
         reservations = new ReservationPolicy(ownerId);
         lease = new JoinedRowLease(services, state, workspace, ownerId);
+        requiredLocks = new RequiredLocks(state, workspace);
         catchUpStartNanos = services.platform().getNanos();
     }
 
@@ -171,7 +174,10 @@ final class CommitRound {
 
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable RoundResult attemptCommit() {
-        QueueHead head = QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
+        RowLocks locks = requiredLocks.describeLocks();
+        QueueHead head = requiredLocks.listsRows()
+                ? null
+                : QueueHeadReader.describeHead(live, state.getSource(), holdsReservation);
         CommitRequest.ReservationRequest reservation = chooseReservation(head != null);
         // Refills help only a transaction that can be folded, so they back off exponentially. Their reads would prolong
         // a reservation.
@@ -188,17 +194,20 @@ final class CommitRound {
                     reservations.addCatalogTimeout(reservation),
                     head,
                     refills,
+                    locks,
                     this::needsUpload);
             state.setPhase(Progress.Phase.COMMITTING);
             state.countAttempt();
             long sendNanos = services.platform().getNanos();
             switch (services.sequencer().sendOnce(request, state.getCancellation())) {
                 case SequencerResponse.Committed committed -> {
+                    requiredLocks.recordCommit();
                     return CommittedResults.computeResult(() -> createResult(committed));
                 }
                 case SequencerResponse.Mismatch mismatch ->
                     catchUp(mismatch, services.platform().getNanos() - sendNanos);
                 case SequencerResponse.RowLeased(long ownerId) -> awaitLease(ownerId);
+                case SequencerResponse.LockUnavailable _ -> awaitLocks();
                 case SequencerResponse.CatalogMismatch _ -> {
                     reservations.recordCatalogMismatch();
                     // The request keeps its read timestamp, because further DDL could arrive during every catch-up.
@@ -219,7 +228,7 @@ final class CommitRound {
                     }
                     workspace.moveTo(refreshSnapshot());
                 }
-                case SequencerResponse.Done _, SequencerResponse.OlderClaims _ ->
+                case SequencerResponse.Done _, SequencerResponse.OlderClaims _, SequencerResponse.LocksGranted _ ->
                     throw new IllegalStateException(
                             "the response to a commit request belongs to another kind of request");
             }
@@ -247,12 +256,7 @@ final class CommitRound {
         if (holdsReservation) {
             state.countReservation();
         }
-        if (++mismatchCount > MAX_MISMATCH_COUNT || reservations.isExhausted()) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: the statement did not catch up with concurrent writes in "
-                            + mismatchCount + " attempts");
-        }
+        countMismatch();
         services.snapshots()
                 .observeCommit(mismatch.timestamp(), live.getCatalog().version());
         long catchUpNanos = services.platform().getNanos() - catchUpStartNanos - callNanos;
@@ -266,6 +270,24 @@ final class CommitRound {
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             catchUpToLatestSnapshot();
         }
+    }
+
+    private void countMismatch() {
+        if (++mismatchCount > MAX_MISMATCH_COUNT || reservations.isExhausted()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the statement did not catch up with concurrent writes in "
+                            + mismatchCount + " attempts");
+        }
+    }
+
+    private void awaitLocks() {
+        holdsReservation = false;
+        lease.releaseRows();
+        countMismatch();
+        requiredLocks.awaitLocks();
+        state.setPhase(Progress.Phase.CATCHING_UP);
+        catchUpToLatestSnapshot();
     }
 
     /** DDL delays no write, so it takes no lease. */

@@ -6,6 +6,7 @@ public record Progress(Phase phase, CommitReport.Statistics statistics) {
     public enum Phase {
         IDLE,
         READING,
+        WAITING_FOR_LOCK,
         STAGING,
         CATCHING_UP,
         COMMITTING

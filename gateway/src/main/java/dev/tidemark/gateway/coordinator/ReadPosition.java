@@ -36,12 +36,12 @@ public record ReadPosition(int writeCount, @Nullable RetainedSource retainedSour
 
     /** The snapshot with the writes so far, which neither later writes nor the commit change until {@code registration} closes. */
     public record RetainedSource(DataSource source, Catalog catalog, UpdateCursor registration) {
-        static RetainedSource create(LiveTransaction live) {
+        static RetainedSource create(LiveTransaction live, TransactionState state) {
             List<DataSource> sources = new ArrayList<>(1);
             UpdateCursor registration =
                     live.streamQuery(live.getSucceededCount(), null, StatementContext.EMPTY, (source, _) -> {
                         sources.add(source);
-                        return Cursors.EMPTY;
+                        return state.registerCursor(Cursors.EMPTY);
                     });
             return new RetainedSource(sources.getFirst(), live.getCatalog(), registration);
         }

@@ -18,6 +18,7 @@ import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -44,6 +45,7 @@ final class RequestBuilder {
             CommitRequest.@Nullable ReservationRequest reservation,
             @Nullable QueueHead head,
             Map<ReadSpec, QueueHead.Refill> refills,
+            @Nullable RowLocks locks,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction live = workspace.getLive();
         List<@Nullable Selection> selections = findSelections(live);
@@ -84,7 +86,7 @@ final class RequestBuilder {
                 live.isStaged() ? workspace.openStage().createCommit(boundaries.size() > 1) : null,
                 newCatalog,
                 reservation,
-                workspace.getLocks());
+                locks);
     }
 
     /** Returns whether the sequencer can correct the change set from the new updates alone, once it is staged. */

@@ -183,8 +183,13 @@ final class ResubmittableTransaction implements Transaction {
     }
 
     @Override
-    public void lockRows(LockingClauses clauses, Cancellation cancellation) {
-        delegate.lockRows(clauses, cancellation);
+    public Statement lockRows(Statement statement, Cancellation cancellation) {
+        return delegate.lockRows(statement, cancellation);
+    }
+
+    @Override
+    public void releaseLocks() {
+        delegate.releaseLocks();
     }
 
     @Override
@@ -233,7 +238,7 @@ final class ResubmittableTransaction implements Transaction {
                     && sent.getWrites().isEmpty()) {
                 // A block whose writes all failed needs an outcome too, so that a resubmission of its chain takes the
                 // same path.
-                delegate.lockRows(_ -> List.of(), cancellation);
+                delegate.requireCommit(cancellation);
             }
             CommitReport report = delegate.commit(steps, lastId, cancellation);
             if (report.error() == null

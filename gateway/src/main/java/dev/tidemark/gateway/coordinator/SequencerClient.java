@@ -52,6 +52,13 @@ final class SequencerClient {
         }
     }
 
+    /** Sends a request whose loss only costs time, and waits for at most {@code timeoutMillis}. */
+    void trySend(SequencerRequest request, long timeoutMillis) {
+        leader.submitRequest(SequencerProtocol.SUBMIT, request, timeoutMillis)
+                .exceptionally(_ -> new SequencerResponse.Indeterminate())
+                .join();
+    }
+
     /** Sends a request that is safe to repeat until it takes effect. */
     SequencerResponse.Done sendRequest(SequencerRequest request, Cancellation cancellation) {
         return finishCall(startCall(request), request, cancellation);

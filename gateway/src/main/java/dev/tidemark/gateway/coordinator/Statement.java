@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
  * @param looksUpRelations whether DDL can change its result even if {@code namedColumns} is empty
  * @param readPosition present for a query that must not see the last buffered writes
+ * @param locking present if the statement has locking clauses whose rows are not locked yet
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
@@ -30,7 +31,8 @@ public record Statement(
         boolean hidesRowCount,
         Digest digest,
         boolean looksUpRelations,
-        @Nullable ReadPosition readPosition) {
+        @Nullable ReadPosition readPosition,
+        @Nullable LockingClauses locking) {
     /** What identifies a statement in the outcome of its request id. */
     public interface Digest {
         /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
@@ -78,7 +80,7 @@ public record Statement(
             @Nullable UpdateCursor input,
             boolean hidesRowCount,
             Digest digest) {
-        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null);
+        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null, null);
     }
 
     /** Creates a statement of the system, which no client resubmits. */
@@ -95,6 +97,10 @@ public record Statement(
     }
 
     public Statement withReadPosition(ReadPosition position) {
-        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position);
+        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position, locking);
+    }
+
+    Statement withLocking(StatementContext newContext, @Nullable LockingClauses clauses) {
+        return new Statement(planner, namedColumns, newContext, input, hidesRowCount, digest, looksUpRelations, readPosition, clauses);
     }
 }

@@ -73,10 +73,15 @@ public interface Transaction extends AutoCloseable {
     void prefetchKeys(List<Statement> statements, Cancellation cancellation);
 
     /**
-     * Locks the rows that the locking clauses of the next statement cover. Nothing waits: the commit fails with 40001 if one of
-     * them has changed, or if a transaction that locked one of them has committed since the snapshot.
+     * Locks the rows of the {@linkplain Statement#locking locking clauses} of {@code statement}, which is answered next. It may wait, and
+     * may move the snapshot forward. The commit fails with 40001 if one of the rows has changed.
+     *
+     * @return the statement to run, which omits the rows that were skipped
      */
-    void lockRows(LockingClauses clauses, Cancellation cancellation);
+    Statement lockRows(Statement statement, Cancellation cancellation);
+
+    /** Releases the row locks of a transaction that has ended, before its cursors are closed. */
+    void releaseLocks();
 
     /**
      * Makes the commit fail with 40001 unless {@code planner} still fails with {@code error}, which the client has received.

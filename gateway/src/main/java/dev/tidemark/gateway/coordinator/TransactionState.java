@@ -2,6 +2,8 @@ package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the rounds of one {@link Transaction} share. Its own thread changes it, and any thread may read its progress. */
 final class TransactionState {
+    private final Services services;
     private final TransactionOptions options;
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
@@ -18,6 +21,8 @@ final class TransactionState {
 
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
+    private @Nullable TransactionLocks locks;
+    private int openCursorCount;
     private boolean awaitsDdl;
     private @Nullable WritesBeforeDdl writesBeforeDdl;
     private final AtomicInteger attemptCount = new AtomicInteger();
@@ -27,6 +32,7 @@ final class TransactionState {
     private volatile @Nullable Stage stage;
 
     TransactionState(Services services, TransactionOptions options) {
+        this.services = services;
         this.options = options;
         ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot();
         arrivalTimestamp = clusterSnapshot.timestamp();
@@ -56,6 +62,29 @@ final class TransactionState {
 
     RetainedQueries getRetainedQueries() {
         return retainedQueries;
+    }
+
+    TransactionLocks getLocks() {
+        if (locks == null) {
+            locks = new TransactionLocks(services, this);
+        }
+        return locks;
+    }
+
+    /** Returns null unless a statement has had a locking clause. */
+    @Nullable
+    TransactionLocks findLocks() {
+        return locks;
+    }
+
+    /** Returns {@code cursor}, which reads the snapshot until it is closed. */
+    UpdateCursor registerCursor(UpdateCursor cursor) {
+        openCursorCount++;
+        return Cursors.withCloseAction(cursor, () -> openCursorCount--);
+    }
+
+    boolean hasOpenCursor() {
+        return openCursorCount > 0;
     }
 
     ClusterSource getSource() {

@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.StageableScan;
@@ -12,7 +13,6 @@ import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -79,8 +79,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** Present while it holds the first updates back from a stage that is not open yet. */
     private @Nullable OverlapCheck overlapCheck;
-
-    private @Nullable RowLocks locks;
 
     /** Ends an evaluation whose plans a catalog change has invalidated. */
     static final class PlanChangedException extends RuntimeException {
@@ -273,6 +271,25 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return reads;
     }
 
+    /** Catches up to {@code clusterSnapshot} before the commit. It closes the workspace and throws unless all statements still succeed. */
+    void advanceOrClose(ClusterSnapshot clusterSnapshot) {
+        boolean hasAdvanced = false;
+        try {
+            runReads(() -> moveTo(clusterSnapshot));
+            evaluateStatements();
+            hasAdvanced = live.getError() == null;
+        } catch (PlanChangedException e) {
+            throw e.toError().toException();
+        } finally {
+            if (!hasAdvanced) {
+                close();
+            }
+        }
+        if (!hasAdvanced) {
+            throw ReceivedResult.CONFLICT.toException();
+        }
+    }
+
     /** Catches up to {@code clusterSnapshot}. */
     void moveTo(ClusterSnapshot clusterSnapshot) {
         if (clusterSnapshot.catalog().version() != live.getCatalog().version()) {
@@ -331,15 +348,6 @@ final class Workspace implements TransactionHost, AutoCloseable {
     void markStageCommitted() {
         // An adopted stage stays unused if the statement has turned out small.
         stageCommitted = live.isStaged();
-    }
-
-    void setLocks(RowLocks newLocks) {
-        locks = newLocks;
-    }
-
-    @Nullable
-    RowLocks getLocks() {
-        return locks;
     }
 
     @Override

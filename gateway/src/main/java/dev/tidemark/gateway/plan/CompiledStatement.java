@@ -3,6 +3,7 @@ package dev.tidemark.gateway.plan;
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.PlanFootprint;
+import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.function.ExpressionCompiler;
@@ -15,14 +16,13 @@ import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with all the work done that does not depend on its parameters. It is immutable, so sessions may share it.
  *
  * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
- * @param lockExecutables for each of {@link PlannedStatement#locks}, the query of its rows, if it has one
+ * @param lockPlans the compiled {@link PlannedStatement#locks}
  * @param localQuery present if the gateway can evaluate the statement by itself
  * @param settingChanges the name, value and locality of each {@code set_config} call, by the index of its column in ascending order
  */
@@ -31,15 +31,15 @@ public record CompiledStatement(
         PlannedStatement planned,
         long catalogVersion,
         List<ExecutablePlan> executables,
-        List<Optional<ExecutablePlan>> lockExecutables,
+        List<LockingClauses.Plan> lockPlans,
         @Nullable LocalQuery localQuery,
         Map<Integer, Evaluator[]> settingChanges) {
     public static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
         List<ExecutablePlan> executables = listPlans(planned.action()).stream()
                 .map(plan -> ExecutablePlan.compile(plan, catalog))
                 .toList();
-        List<Optional<ExecutablePlan>> locks = planned.locks().stream()
-                .map(lock -> Optional.ofNullable(lock.rows()).map(rows -> ExecutablePlan.compile(rows, catalog)))
+        List<LockingClauses.Plan> locks = planned.locks().stream()
+                .map(lock -> LockingClauses.Plan.compile(lock, catalog))
                 .toList();
         if (!(planned.action() instanceof Action.Query query)) {
             return new CompiledStatement(parsed, planned, catalog.version(), executables, locks, null, Map.of());
@@ -95,8 +95,8 @@ public record CompiledStatement(
         for (ExecutablePlan executable : executables) {
             byteCount += executable.getHeapBytes();
         }
-        for (Optional<ExecutablePlan> lock : lockExecutables) {
-            byteCount += lock.map(ExecutablePlan::getHeapBytes).orElse(0L);
+        for (LockingClauses.Plan lock : lockPlans) {
+            byteCount += lock.candidates().getHeapBytes();
         }
         if (getAction() instanceof Action.Subscribe subscribe) {
             byteCount += PlanFootprint.estimateHeapBytes(subscribe.plan());

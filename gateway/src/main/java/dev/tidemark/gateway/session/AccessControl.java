@@ -71,7 +71,7 @@ final class AccessControl {
         }
     }
 
-    /** A locking read can abort other transactions, so it needs what a write needs. */
+    /** A locking read can delay other transactions, so it needs what a write needs. */
     void checkLockingRead(boolean readOnlyTransaction) {
         if (getRole() == Role.READ_ONLY) {
             checkLockingRole(services.coordinator().refreshCatalog(activity.getCancellation()));

@@ -4,8 +4,6 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.gateway.coordinator.LockingClauses;
-import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.transaction.BoundSnapshot;
 import dev.tidemark.gateway.wire.Formats;
@@ -13,10 +11,7 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
-import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
-import dev.tidemark.sql.statement.LockPlan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -109,26 +104,6 @@ final class Portal {
     /** Returns the plan of one part for the catalog that the coordinator runs with. */
     ExecutablePlan getExecutable(Catalog catalog, int partIndex) {
         return updatePlan(catalog).executables().get(partIndex);
-    }
-
-    /** Returns what the locking clauses cover under {@code catalog}. */
-    List<LockingClauses.Read> planLockingReads(Catalog catalog, StatementContext context) {
-        List<LockPlan> locks = updatePlan(catalog).planned().locks();
-        List<LockingClauses.Read> reads = new ArrayList<>();
-        for (LockPlan lock : locks) {
-            int index = reads.size();
-            Statement rows = new Statement(later -> getLockExecutable(later, locks, index), context, null);
-            reads.add(new LockingClauses.Read(lock.tableId(), lock.rows() == null ? null : rows));
-        }
-        return reads;
-    }
-
-    private ExecutablePlan getLockExecutable(Catalog catalog, List<LockPlan> expectedLocks, int index) {
-        if (!updatePlan(catalog).planned().locks().equals(expectedLocks)) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE, "the definition of a table changed during SELECT FOR UPDATE");
-        }
-        return compiled.lockExecutables().get(index).orElseThrow();
     }
 
     /** Plans the statement again if {@code catalog} has another version, and returns the plan. */

@@ -28,6 +28,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.LockPlan;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.time.ZoneId;
@@ -260,13 +261,11 @@ final class StatementExecutor {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
         Long asOfTimestamp = evaluateTimestamp(asOf, context);
         if (asOfTimestamp == null && portal.getSnapshot() instanceof BoundSnapshot snapshot) {
-            machine.submitBoundQuery(
-                    snapshot, createStatement(portal, 0, context, null), findLocking(portal, context), receiver);
+            machine.submitBoundQuery(snapshot, createStatement(portal, 0, context, null), receiver);
             return;
         }
         machine.submitQuery(
                 createStatement(portal, 0, context, null),
-                findLocking(portal, context),
                 asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
@@ -288,7 +287,6 @@ final class StatementExecutor {
         machine.submitWrite(
                 isDeferred ? StatementKind.BLIND_WRITE : portal.getPlan().getKind(),
                 parts,
-                findLocking(portal, context),
                 inputBytes,
                 trackCommit(portal, receiver));
     }
@@ -301,18 +299,6 @@ final class StatementExecutor {
             }
             receiver.receiveResult(result, commit);
         };
-    }
-
-    private boolean takesLocks(Portal portal) {
-        return !portal.getPlan().planned().locks().isEmpty() && machine.takesLocks();
-    }
-
-    private @Nullable LockingClauses findLocking(Portal portal, StatementContext context) {
-        if (!takesLocks(portal)) {
-            return null;
-        }
-        access.checkLockingRead(settings.getValues().readOnly());
-        return catalog -> portal.planLockingReads(catalog, context);
     }
 
     private void executeCopyIn(
@@ -344,7 +330,7 @@ final class StatementExecutor {
             machine.recordUnqueuedWrite(statement.digest().hashText(), e.getError());
             throw e;
         }
-        machine.submitWrite(StatementKind.BLIND_WRITE, List.of(statement), null, inputBytes, (result, commit) -> {
+        machine.submitWrite(StatementKind.BLIND_WRITE, List.of(statement), inputBytes, (result, commit) -> {
             receiver.receiveResult(result, commit);
             input.skipRemaining();
         });
@@ -447,8 +433,12 @@ final class StatementExecutor {
 
     private Statement createStatement(
             Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
-        boolean takesLocks = takesLocks(portal);
-        return new Statement(
+        List<LockPlan> locks = portal.getPlan().planned().locks();
+        boolean takesLocks = !locks.isEmpty();
+        if (takesLocks) {
+            access.checkLockingRead(settings.getValues().readOnly());
+        }
+        Statement statement = new Statement(
                 catalog -> {
                     access.checkRole(portal.getPlan(), catalog);
                     if (takesLocks) {
@@ -460,9 +450,14 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources.activity().getLogin(), portal, input),
-                portal.getPlan().onlyLooksUpRelations(),
-                null);
+                StatementDigests.createDigest(resources.activity().getLogin(), portal, input), portal.getPlan().onlyLooksUpRelations(), null, null);
+        return takesLocks
+                ? LockingClauses.addTo(
+                        statement,
+                        locks,
+                        catalog -> portal.updatePlan(catalog).lockPlans(),
+                        settings.getValues().lockTimeoutMillis())
+                : statement;
     }
 
     private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {

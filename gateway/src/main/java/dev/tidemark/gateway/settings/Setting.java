@@ -51,7 +51,7 @@ public enum Setting {
     /** Every level is accepted and run as the strongest one. */
     TRANSACTION_ISOLATION("transaction_isolation", "serializable", Setting::parseIsolationLevel),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "serializable", Setting::parseIsolationLevel),
-    /** No statement waits for a lock. */
+
     LOCK_TIMEOUT("lock_timeout", "0", SettingParsers::parseDuration),
     /** Every commit is synchronous, which satisfies each level. */
     SYNCHRONOUS_COMMIT(

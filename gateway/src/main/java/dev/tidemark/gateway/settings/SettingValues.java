@@ -23,6 +23,7 @@ public record SettingValues(
         boolean reportCommits,
         @Nullable Integer replicaIndex,
         long statementTimeoutMillis,
+        long lockTimeoutMillis,
         long idleInTransactionTimeoutMillis,
         long idleTimeoutMillis) {
     private static final int MAX_ASSIGNED_COUNT = 128;
@@ -42,6 +43,7 @@ public record SettingValues(
                 getValue(assigned, Setting.REPORT_COMMITS).equals("on"),
                 replicaIndex < 0 ? null : replicaIndex,
                 SettingParsers.getMillis(getValue(assigned, Setting.STATEMENT_TIMEOUT)),
+                SettingParsers.getMillis(getValue(assigned, Setting.LOCK_TIMEOUT)),
                 SettingParsers.getMillis(getValue(assigned, Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT)),
                 SettingParsers.getMillis(getValue(assigned, Setting.IDLE_SESSION_TIMEOUT)));
     }

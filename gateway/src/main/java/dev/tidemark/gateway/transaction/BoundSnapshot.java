@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
-import com.google.common.collect.Lists;
-import dev.tidemark.gateway.coordinator.LockingClauses;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.coordinator.ReadPosition;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
@@ -17,19 +16,13 @@ public final class BoundSnapshot implements AutoCloseable {
         this.position = position;
     }
 
-    /** Runs {@code query}. It takes the locks of {@code locking} only if its transaction is still {@code currentTransaction}. */
-    StatementResult runQuery(
-            Statement query, @Nullable LockingClauses locking, @Nullable OpenTransaction currentTransaction) {
-        if (locking != null && transaction == currentTransaction) {
-            transaction.lockRows(catalog -> Lists.transform(locking.planReads(catalog), this::addPosition));
+    /** Runs {@code query}. It can lock rows only if its transaction is still {@code currentTransaction}. */
+    StatementResult runQuery(Statement query, @Nullable OpenTransaction currentTransaction) {
+        if (query.locking() != null && transaction != currentTransaction) {
+            throw SqlException.createUnsupported(
+                    "a locking clause in a portal that was bound before a commit of its pipeline");
         }
         return transaction.runQuery(query.withReadPosition(position.withCommit(transaction.getCommitTimestamp())));
-    }
-
-    private LockingClauses.Read addPosition(LockingClauses.Read read) {
-        return read.rows() instanceof Statement rows
-                ? new LockingClauses.Read(read.tableId(), rows.withReadPosition(position))
-                : read;
     }
 
     @Override

@@ -13,7 +13,6 @@ import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.coordinator.CatalogDependencies;
 import dev.tidemark.gateway.coordinator.CommitReport;
-import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.ReadPosition;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
@@ -119,15 +118,19 @@ final class OpenTransaction {
         return locking;
     }
 
-    void lockRows(LockingClauses clauses) {
+    /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
+    private Statement lockRows(Statement statement) {
+        if (statement.locking() == null) {
+            return statement;
+        }
         locking = true;
-        runPlannedRead(
-                clauses::planReads,
-                "",
-                () -> runAdmitted(Phase.READING, resources.admission().statements(), () -> {
-                    transaction.lockRows(clauses, getCancellation());
-                    return clauses;
-                }));
+        return runPlannedRead(
+                statement.planner(),
+                statement.digest().getText(),
+                () -> runAdmitted(
+                        Phase.READING,
+                        selectQueryPool(statement),
+                        () -> transaction.lockRows(statement, getCancellation())));
     }
 
     /** Records an error of {@code read} that comes from {@code planner}, which may have succeeded at Bind with an older catalog. */
@@ -154,7 +157,8 @@ final class OpenTransaction {
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
-    StatementResult runQuery(Statement statement) {
+    StatementResult runQuery(Statement query) {
+        Statement statement = lockRows(query);
         return runPlannedRead(statement.planner(), statement.digest().getText(), () -> startQuery(statement));
     }
 
@@ -208,8 +212,9 @@ final class OpenTransaction {
     }
 
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
-    StatementResult bufferWrite(Statement statement, long statementBytes) {
+    StatementResult bufferWrite(Statement write, long statementBytes) {
         throwIfFailed();
+        Statement statement = lockRows(write);
         writeAttempted = true;
         resources.memory().checkTransactionBytes(statementBytes);
         recordAccess(statement);
@@ -313,6 +318,12 @@ final class OpenTransaction {
                                 + GatewayMetrics.convertFailure(e).message());
             }
         });
+    }
+
+    /** Ends the transaction for its owner. Its locks end at once, even if a cursor outlives it. */
+    void endTransaction() {
+        transaction.releaseLocks();
+        release();
     }
 
     void release() {

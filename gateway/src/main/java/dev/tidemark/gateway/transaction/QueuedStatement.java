@@ -1,17 +1,14 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that waits for its evaluation.
  *
  * @param number the 1-based position in the pipeline
  * @param parts one per table for TRUNCATE, otherwise exactly one; the last one gives the result
- * @param locking takes effect only if the statement is answered before the commit
  * @param precedingOutput the responses to the messages between the previous queued statement and this one
  * @param undoActions what reverts the messages between this statement and the next, which are skipped if it fails
  * @param successActions the effects of those messages that wait until this statement is answered
@@ -20,7 +17,7 @@ record QueuedStatement(
         int number,
         StatementKind kind,
         List<Statement> parts,
-        @Nullable LockingClauses locking,
+
         ResultReceiver receiver,
         byte[] precedingOutput,
         long retainedBytes,

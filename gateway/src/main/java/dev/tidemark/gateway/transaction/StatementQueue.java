@@ -1,14 +1,12 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.gateway.admission.MemoryAccount;
-import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.wire.OutputBuffer;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The queued statements of a session, and the output that waits behind them. */
 final class StatementQueue {
@@ -32,25 +30,12 @@ final class StatementQueue {
         this.memory = memory;
     }
 
-    void add(
-            int number,
-            StatementKind kind,
-            List<Statement> parts,
-            @Nullable LockingClauses locking,
-            long inputBytes,
-            ResultReceiver receiver) {
+    void add(int number, StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+
         long bytes = STATEMENT_OVERHEAD_BYTES + inputBytes + output.getDeferredBytes();
         memory.reserveBytes(bytes);
         statements.add(new QueuedStatement(
-                number,
-                kind,
-                parts,
-                locking,
-                receiver,
-                output.takeDeferred(),
-                bytes,
-                new ArrayList<>(),
-                new ArrayList<>(0)));
+                number, kind, parts, receiver, output.takeDeferred(), bytes, new ArrayList<>(), new ArrayList<>(0)));
         output.startDeferring();
         retainedBytes += bytes;
         writeCount += kind == StatementKind.QUERY ? 0 : 1;

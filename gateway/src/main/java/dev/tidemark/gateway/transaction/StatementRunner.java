@@ -6,7 +6,6 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
@@ -108,17 +107,17 @@ final class StatementRunner {
         return getTransaction().bindSnapshot(mayOutliveCommit);
     }
 
-    StatementResult runBoundQuery(BoundSnapshot snapshot, Statement statement, @Nullable LockingClauses locking) {
-        return snapshot.runQuery(statement, locking, transaction);
+    StatementResult runBoundQuery(BoundSnapshot snapshot, Statement statement) {
+        return snapshot.runQuery(statement, transaction);
     }
 
     /** Runs a query that shares its snapshot with no other statement. */
     StatementResult runSingleQuery(Statement statement, @Nullable Long asOfTimestamp) {
-        OpenTransaction single = new OpenTransaction(resources, asOfTimestamp, true);
+        OpenTransaction single = new OpenTransaction(resources, asOfTimestamp, statement.locking() == null);
         try {
             return single.runQuery(statement);
         } finally {
-            single.release();
+            single.endTransaction();
         }
     }
 
@@ -179,9 +178,7 @@ final class StatementRunner {
                     .prefetchKeys(Lists.transform(
                             statements, statement -> statement.parts().getFirst()));
         }
-        if (queued.locking() != null) {
-            getTransaction().lockRows(queued.locking());
-        }
+
         // A TRUNCATE has one part for each table, and no result but its tag.
         for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
             getTransaction().bufferWrite(part, 0).rows().close();
@@ -228,7 +225,7 @@ final class StatementRunner {
             }
             answerRound(round, count, ending);
         } finally {
-            committing.release();
+            committing.endTransaction();
         }
     }
 
@@ -388,7 +385,7 @@ final class StatementRunner {
         commitEnded = false;
         unansweredTransaction = null;
         if (transaction != null) {
-            transaction.release();
+            transaction.endTransaction();
             transaction = null;
         }
     }

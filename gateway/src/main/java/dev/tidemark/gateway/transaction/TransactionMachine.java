@@ -137,18 +137,9 @@ public final class TransactionMachine {
         return isFailed() ? 0 : settings.getValues().statementTimeoutMillis();
     }
 
-    /** Returns whether a locking clause takes effect. Otherwise its transaction ends before the client can act on its rows. */
-    public boolean takesLocks() {
-        return state != State.SPLIT;
-    }
-
     /** Queues a write. {@code inputBytes} is the size of its parameters or data. */
-    public void submitWrite(
-            StatementKind kind,
-            List<Statement> parts,
-            @Nullable LockingClauses locking,
-            long inputBytes,
-            ResultReceiver receiver) {
+    public void submitWrite(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+
         boolean readDependent = kind == StatementKind.READ_DEPENDENT_WRITE;
         if (readDependent && state == State.EXPLICIT && !atomic) {
             throw createReadDependentRefusal();
@@ -158,7 +149,7 @@ public final class TransactionMachine {
             runner.closeTransaction();
             history.endTransaction(history.getStatementCount() - 1);
         }
-        enqueueStatement(kind, parts, locking, inputBytes, receiver);
+        enqueueStatement(kind, parts, inputBytes, receiver);
         if (state != State.ATOMIC && queue.getRetainedBytes() > MAX_QUEUED_BYTES) {
             answerQueue();
         } else if (readDependent && (queue.getSize() >= MAX_ROUND_STATEMENTS || settings.hasLocalValues())) {
@@ -174,16 +165,15 @@ public final class TransactionMachine {
      */
     public void submitQuery(
             Statement statement,
-            @Nullable LockingClauses locking,
             @Nullable Long asOfTimestamp,
             boolean lastInPipeline,
             long inputBytes,
             ResultReceiver receiver) {
         boolean joins = state == State.ATOMIC
                 ? !lastInPipeline || queue.getSize() > 0 || hasWrites()
-                : locking != null || (atomic && queue.hasWrites() && !lastInPipeline);
+                : atomic && queue.hasWrites() && !lastInPipeline;
         if (joins && asOfTimestamp == null) {
-            enqueueStatement(StatementKind.QUERY, List.of(statement), locking, inputBytes, receiver);
+            enqueueStatement(StatementKind.QUERY, List.of(statement), inputBytes, receiver);
             return;
         }
         flushResults();
@@ -200,21 +190,19 @@ public final class TransactionMachine {
     }
 
     /** Runs a query that reads {@code snapshot}, whatever has been written since. */
-    public void submitBoundQuery(
-            BoundSnapshot snapshot, Statement statement, @Nullable LockingClauses locking, ResultReceiver receiver) {
+    public void submitBoundQuery(BoundSnapshot snapshot, Statement statement, ResultReceiver receiver) {
         flushResults();
-        receiver.receiveResult(runner.runBoundQuery(snapshot, statement, locking), null);
+        receiver.receiveResult(runner.runBoundQuery(snapshot, statement), null);
     }
 
-    private void enqueueStatement(
-            StatementKind kind,
-            List<Statement> parts,
-            @Nullable LockingClauses locking,
-            long inputBytes,
-            ResultReceiver receiver) {
+    private void enqueueStatement(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
+
         Limits.checkStatementCount(queue.getSize() + runner.getBufferedCount() + 1);
-        queue.add(history.getStatementCount(), kind, parts, locking, inputBytes, receiver);
-        if (locking != null && state == State.EXPLICIT) {
+        queue.add(history.getStatementCount(), kind, parts, inputBytes, receiver);
+        // A block holds its locks from now on, and the sequencer cannot skip rows when it evaluates a query at the
+        // commit.
+        if (parts.getLast().locking() instanceof LockingClauses locking
+                && (state == State.EXPLICIT || locking.skipsRows())) {
             flushResults();
         }
     }
@@ -561,7 +549,7 @@ public final class TransactionMachine {
     private boolean hasWrites() {
         return queue.hasWrites()
                 || runner.getBufferedCount() > 0
-                || runner.hasLockingRead()
+                || (state != State.SPLIT && runner.hasLockingRead())
                 || runner.isTransactionUnanswered()
                 || (atomic && runner.hasAttemptedWrite());
     }

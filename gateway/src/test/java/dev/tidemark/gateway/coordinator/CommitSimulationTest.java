@@ -7,7 +7,7 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.TransactionId;
-import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
@@ -156,7 +156,7 @@ class CommitSimulationTest {
                     SqlError error = runner.apply(client, false);
                     assertThat(error == null
                                     || error.equals(ReceivedResult.CONFLICT)
-                                    || error.equals(RowLocks.CONFLICT))
+                                    || error.equals(LockRequest.DEADLOCK))
                             .as("after healing: %s", error)
                             .isTrue();
                 })));

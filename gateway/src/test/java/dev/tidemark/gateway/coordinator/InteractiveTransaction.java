@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -23,10 +24,11 @@ final class InteractiveTransaction {
     private static final long MAX_THINK_NANOS = 5_000_000;
 
     private final SimulatedPlatform platform;
+    private final SimulatedCluster cluster;
     private final Transaction transaction;
     private final Function<Operation, Statement> statements;
     private final List<Event> events = new ArrayList<>();
-    private final Set<Long> lockedIds = new HashSet<>();
+    private final Map<Long, Long> lockTimestamps = new HashMap<>();
     private int writeCount;
     private boolean hasAttemptedWrite;
 
@@ -40,20 +42,27 @@ final class InteractiveTransaction {
     private record Rollback(int writeCount) implements Event {}
 
     InteractiveTransaction(
-            SimulatedPlatform platform, Transaction transaction, Function<Operation, Statement> statements) {
+            SimulatedPlatform platform,
+            SimulatedCluster cluster,
+            Transaction transaction,
+            Function<Operation, Statement> statements) {
+        this.cluster = cluster;
         this.platform = platform;
         this.transaction = transaction;
         this.statements = statements;
     }
 
-    void runStatements(OperationSource operations, Cancellation cancellation) {
+    /** Returns the 40001 of a locking read that ended the transaction, if any. */
+    SqlError runStatements(OperationSource operations, Cancellation cancellation) {
         SplittableRandom random = platform.getRandom();
         // The sequencer folds a transaction row by row only if every statement allows it.
         boolean isInPlace = platform.drawChance(0.4);
         transaction.enableAtomicMode();
         for (int remaining = random.nextInt(MAX_STATEMENT_COUNT) + 1; remaining > 0; remaining--) {
             if (platform.drawChance(0.1)) {
-                lockAccount(random.nextInt(ID_COUNT), cancellation);
+                if (lockAccount(random.nextInt(ID_COUNT), cancellation) instanceof SqlError error) {
+                    return error;
+                }
             } else if (platform.drawChance(0.35)) {
                 runOperation(operations.drawQuery(random, isInPlace), false, cancellation);
             } else if (platform.drawChance(0.2)) {
@@ -72,14 +81,16 @@ final class InteractiveTransaction {
                 platform.sleep(random.nextLong(MAX_THINK_NANOS), cancellation);
             }
         }
+        return null;
     }
 
     boolean hasAttemptedWrite() {
         return hasAttemptedWrite;
     }
 
-    Set<Long> getLockedIds() {
-        return lockedIds;
+    /** Returns, by account id, a timestamp at which the transaction had got its lock. */
+    Map<Long, Long> getLockTimestamps() {
+        return lockTimestamps;
     }
 
     /** Returns whether a statement failed. The model knows its SQLSTATE, but not the key that its detail names. */
@@ -126,22 +137,31 @@ final class InteractiveTransaction {
         return events.stream().map(Event::toString).collect(Collectors.joining("\n", "\n", "\n"));
     }
 
-    private void lockAccount(long id, Cancellation cancellation) {
+    private SqlError lockAccount(long id, Cancellation cancellation) {
         Operation query = LedgerModel.createAccountQuery(id);
-        transaction.lockRows(
-                catalog -> List.of(new LockingClauses.Read(
-                        catalog.tables().values().stream()
-                                .filter(table -> table.name().equals("accounts"))
-                                .findAny()
-                                .orElseThrow()
-                                .id(),
-                        statements.apply(query))),
-                cancellation);
+        try {
+            transaction.lockRows(
+                    statements.apply(
+                            new Operation(query.sql() + " FOR UPDATE", query.parameters(), false, query.action())),
+                    cancellation);
+        } catch (SqlException e) {
+            assertThat(e.getState()).as(e.getMessage()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+            return e.getError();
+        }
+        long timestamp = cluster.getState().lastTimestamp();
         runOperation(query, false, cancellation);
         hasAttemptedWrite = true;
         if (events.getLast() instanceof Answer answer && answer.rowCount() > 0) {
-            lockedIds.add(id);
+            lockTimestamps.putIfAbsent(id, timestamp);
         }
+        return null;
+    }
+
+    /** Returns the committed rows of {@code model} that the transaction has locked. */
+    List<Row> listLockedRows(LedgerModel model) {
+        return lockTimestamps.keySet().stream()
+                .flatMap(id -> LedgerModel.createAccountQuery(id).action().apply(model).stream())
+                .toList();
     }
 
     private void runOperation(Operation operation, boolean isWrite, Cancellation cancellation) {

@@ -21,6 +21,7 @@ import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.statement.Planner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,8 @@ final class SimulatedClient {
 
     /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
+
+    private static final Map<String, List<LockingClauses.Plan>> LOCK_PLANS = new ConcurrentHashMap<>();
 
     private final String name;
     private final SimulatedPlatform platform;
@@ -218,8 +221,10 @@ final class SimulatedClient {
         long startTimestamp = history.getLatestTimestamp();
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             InteractiveTransaction statements =
-                    new InteractiveTransaction(platform, transaction, this::createStatement);
-            statements.runStatements(source, cancellation);
+                    new InteractiveTransaction(platform, cluster, transaction, this::createStatement);
+            if (statements.runStatements(source, cancellation) instanceof SqlError lockError) {
+                return lockError;
+            }
             long readTimestamp = transaction.getReadTimestamp();
             assertThat(readTimestamp).isGreaterThanOrEqualTo(startTimestamp);
             List<Operation> operations = List.of(statements.toOperation());
@@ -229,7 +234,7 @@ final class SimulatedClient {
             }
             SqlError error = commit(transaction, operations, List.of(), history.getLatestTimestamp(), cancellation);
             if (error == null) {
-                history.recordLocks(readTimestamp, history.getLastCommitTimestamp(), statements.getLockedIds());
+                history.recordLocks(statements.getLockTimestamps(), history.getLastCommitTimestamp());
             }
             if (ReceivedResult.CONFLICT.equals(error) && !statements.hasFailure()) {
                 history.recordAbort(readTimestamp, coordinator.readLatestTimestamp(cancellation), statements);
@@ -441,27 +446,29 @@ final class SimulatedClient {
         return (number % 2 == 0 ? "timed:" + millis + ":" : "") + name + "-" + number;
     }
 
-    private TransactionId createId(boolean isRequestId) {
+    TransactionId createId(boolean isRequestId) {
         transactionCount++;
         return isRequestId
                 ? new TransactionId.Request(createRequestText(transactionCount))
                 : new TransactionId.Session(SessionIds.createId(name + "/" + sessionNumber, 1), transactionCount);
     }
 
+    Transaction beginTransaction() {
+        Transaction transaction = coordinator.beginTransaction(OPTIONS);
+        transaction.enableAtomicMode();
+        return transaction;
+    }
+
     private Statement createStatement(String sql) {
         return createStatement(new Operation(sql, List.of(), false, _ -> List.of()));
     }
 
-    private Statement createStatement(Operation operation) {
+    Statement createStatement(Operation operation) {
         StatementContext context =
                 new StatementContext(Row.of(operation.parameters().toArray()), 0, random.nextLong(), Map.of());
-        return new Statement(
-                catalog -> plans.computeIfAbsent(operation.sql(), sql -> {
-                    Action action = PLANNER.plan(
-                                    StatementParser.parse(sql).getFirst(),
-                                    catalog,
-                                    Collections.nCopies(operation.parameters().size(), SqlType.INT8))
-                            .action();
+        Statement statement = new Statement(
+                catalog -> plans.computeIfAbsent(operation.sql(), _ -> {
+                    Action action = planOperation(operation, catalog).action();
                     return ExecutablePlan.compile(
                             action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(),
                             catalog);
@@ -471,6 +478,24 @@ final class SimulatedClient {
                 null,
                 false,
                 () -> Objects.hash(operation.sql(), operation.parameters()));
+        if (!operation.sql().contains(" FOR ")) {
+            return statement;
+        }
+        Catalog catalog = coordinator.getCatalog();
+        List<LockingClauses.Plan> lockPlans = LOCK_PLANS.computeIfAbsent(
+                operation.sql(),
+                _ -> planOperation(operation, catalog).locks().stream()
+                        .map(lock -> LockingClauses.Plan.compile(lock, catalog))
+                        .toList());
+        return LockingClauses.addTo(
+                statement, lockPlans.stream().map(LockingClauses.Plan::lock).toList(), _ -> lockPlans, 0);
+    }
+
+    private static PlannedStatement planOperation(Operation operation, Catalog catalog) {
+        return PLANNER.plan(
+                StatementParser.parse(operation.sql()).getFirst(),
+                catalog,
+                Collections.nCopies(operation.parameters().size(), SqlType.INT8));
     }
 
     /** Returns the rows of {@code result}, or a row that no replay yields if they disagree with its row count. */

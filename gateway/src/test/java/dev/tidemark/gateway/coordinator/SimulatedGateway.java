@@ -48,6 +48,7 @@ final class SimulatedGateway {
                 own.throttle(),
                 own.sequencer(),
                 own.leases(),
+                own.lockLeases(),
                 own.chooser(),
                 own.sequences(),
                 own.sentPlans(),

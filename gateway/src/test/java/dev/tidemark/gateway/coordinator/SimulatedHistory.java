@@ -8,10 +8,10 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LedgerModel.Operation;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -29,7 +29,7 @@ final class SimulatedHistory {
 
     private record Abort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {}
 
-    private record Locker(long readTimestamp, long commitTimestamp, Set<Long> ids) {}
+    private record Locker(long id, long lockTimestamp, long commitTimestamp) {}
 
     /** Returns the latest timestamp that any client has been told. Whatever starts now must be ordered after it. */
     long getLatestTimestamp() {
@@ -71,20 +71,22 @@ final class SimulatedHistory {
                                 error -> assertThat(error.getState()).isEqualTo(state)));
     }
 
-    /** Records a 40001, which requires that a result of {@code transaction} differs at some timestamp of the range. */
+    /** Records a 40001, which requires that a result or a locked row of {@code transaction} differs at some timestamp of the range. */
     void recordAbort(long startTimestamp, long endTimestamp, InteractiveTransaction transaction) {
         aborts.add(new Abort(startTimestamp, endTimestamp, transaction));
     }
 
-    /** Records a committed transaction that locked the accounts {@code ids}, and checks that it overlaps no other locker. */
-    void recordLocks(long readTimestamp, long commitTimestamp, Set<Long> ids) {
-        Locker locker = new Locker(readTimestamp, commitTimestamp, ids);
-        assertThat(lockers)
-                .as("lockers that overlap %s", locker)
-                .noneMatch(other -> other.commitTimestamp() > readTimestamp
-                        && commitTimestamp > other.readTimestamp()
-                        && !Collections.disjoint(ids, other.ids()));
-        lockers.add(locker);
+    /** Records a committed transaction that locked accounts at {@code lockTimestamps}, and checks that it overlaps no other locker. */
+    void recordLocks(Map<Long, Long> lockTimestamps, long commitTimestamp) {
+        lockTimestamps.forEach((id, lockTimestamp) -> {
+            Locker locker = new Locker(id, lockTimestamp, commitTimestamp);
+            assertThat(lockers)
+                    .as("lockers that overlap %s", locker)
+                    .noneMatch(other -> other.id() == id
+                            && other.commitTimestamp() > lockTimestamp
+                            && commitTimestamp > other.lockTimestamp());
+            lockers.add(locker);
+        });
     }
 
     /** Checks every observation and returns the final state. */
@@ -95,11 +97,15 @@ final class SimulatedHistory {
                 .sorted(Comparator.comparingLong(Observation::timestamp)
                         .thenComparing(observation -> !observation.isCommit()))
                 .forEach(observation -> {
+                    LedgerModel previous = aborts.isEmpty() ? model : model.copy();
                     observation.check().accept(model);
                     unexplainedAborts.removeIf(abort -> observation.isCommit()
                             && observation.timestamp() > abort.startTimestamp()
                             && observation.timestamp() <= abort.endTimestamp()
-                            && abort.transaction().findChangedResult(model.copy()) != null);
+                            && (abort.transaction().findChangedResult(model.copy()) != null
+                                    || !abort.transaction()
+                                            .listLockedRows(model)
+                                            .equals(abort.transaction().listLockedRows(previous))));
                 });
         assertThat(unexplainedAborts).as("aborts although every result held").isEmpty();
         return model;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
-import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.gateway.view.SimulatedMaintainer;
@@ -111,7 +111,7 @@ class ViewSimulationTest {
             for (int index = 0; index < HEALED_TRANSACTION_COUNT; index++) {
                 assertThat(runTransaction(platform, client, false))
                         .as("error after healing")
-                        .isIn(null, ReceivedResult.CONFLICT, RowLocks.CONFLICT);
+                        .isIn(null, ReceivedResult.CONFLICT, LockRequest.DEADLOCK);
             }
         });
 

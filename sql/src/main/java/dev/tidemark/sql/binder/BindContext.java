@@ -17,7 +17,6 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.syntax.ParsedStatement;
-import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -44,7 +43,7 @@ public final class BindContext {
     private final List<Relation.Scan> namedScans = new ArrayList<>();
     private final BitSet referencedColumnIds = new BitSet();
     private final BitSet starColumnIds = new BitSet();
-    private final List<Map.Entry<QueryNode, List<LockedRows>>> lockedRows = new ArrayList<>(0);
+    private final LockedQueries lockedQueries;
 
     private final SchemaTracker schemaTracker;
     private final ImplicitReferences implicitReferences = new ImplicitReferences();
@@ -57,6 +56,7 @@ public final class BindContext {
         this.catalog = catalog;
         this.systemCatalog = systemCatalog;
         this.declaredTypes = parameterTypes;
+        this.lockedQueries = new LockedQueries(parameterTypes.size());
         this.parameterTypes = new ArrayList<>(parameterTypes);
         Collections.replaceAll(this.parameterTypes, ParsedStatement.STRING_LITERAL_TYPE, SqlType.UNKNOWN);
         this.schemaTracker = new SchemaTracker(catalog);
@@ -109,15 +109,8 @@ public final class BindContext {
         namedScans.add(scan);
     }
 
-    /** Returns what the locking clauses of the statement cover so far. */
-    public List<LockedRows> listLockedRows() {
-        return lockedRows.stream().flatMap(entry -> entry.getValue().stream()).toList();
-    }
-
-    /** Replaces what an earlier binding of {@code query} has noted. */
-    void noteLockedRows(QueryNode query, List<LockedRows> rows) {
-        lockedRows.removeIf(entry -> entry.getKey() == query);
-        lockedRows.add(Map.entry(query, rows));
+    public LockedQueries getLockedQueries() {
+        return lockedQueries;
     }
 
     void noteStarColumn(Expression.Column column) {

@@ -1,110 +1,74 @@
 package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.sql.expression.Expression.Column;
-import dev.tidemark.sql.logical.ColumnSets;
-import dev.tidemark.sql.logical.PlanImporter;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
-import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.syntax.QueryNode;
-import java.util.ArrayList;
+import dev.tidemark.sql.syntax.LockingClause;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one table that a query with a locking clause returns.
+ * The rows that the locking clauses of one query cover.
  *
- * @param relation the query's rows, which have the columns of {@code scan}. It is null if they cannot be traced to the table's
- *     rows, as in a correlated subquery or after an aggregate, so that the clause covers the whole table.
+ * @param targets the scans whose rows are locked
+ * @param relation the query's rows, without those that it has skipped. It is a {@link Relation.TopK} if {@code isLimited}.
+ * @param isLimited whether the query has a LIMIT or an OFFSET
+ * @param parameterIndex the first of the statement's {@link #PARAMETER_COUNT} hidden parameters for these clauses
  */
-public record LockedRows(Relation.Scan scan, @Nullable Relation relation) {
-    /**
-     * Notes in {@code context} what the locking clauses of {@code node} cover, and returns the query to run.
-     *
-     * @param from the FROM clause, if the body of {@code node} is a SELECT
-     */
-    static BoundQuery bindLocking(
-            BindContext context, QueryNode node, BoundQuery query, FromBinder.@Nullable Source from) {
-        FromBinder.Source source = from != null ? from : new FromBinder.Source(query.relation(), List.of());
-        List<String> relationNames = Objects.requireNonNull(node.lockedNames());
-        for (String name : relationNames) {
-            if (from != null && source.fields().stream().noneMatch(field -> name.equals(field.relationName()))) {
-                throw new SqlException(
-                        SqlState.UNDEFINED_TABLE,
-                        "relation \"" + name + "\" in FOR UPDATE clause not found in FROM clause");
-            }
+public record LockedRows(List<Target> targets, Relation relation, boolean isLimited, int parameterIndex) {
+    /** The lock ids of the skipped rows, and the number of candidate rows to read. */
+    public static final int PARAMETER_COUNT = 2;
+
+    /** How the rows of {@code scan} are locked. */
+    public record Target(Relation.Scan scan, LockingClause.Mode mode, LockingClause.WaitPolicy waitPolicy) {
+        public List<Expression.Column> getKeyColumns() {
+            return scan.getColumns(scan.table().primaryKey());
         }
-        BitSet excludedIds = ColumnSets.collectIds(source.fields().stream()
-                .filter(field -> !relationNames.isEmpty()
-                        && field.relationName() != null
-                        && !relationNames.contains(field.relationName()))
-                .map(Scope.Field::column)
-                .toList());
-        Relation relation = breakTiesByKey(query.relation());
-        BitSet outputIds = Relations.isCorrelated(relation) ? new BitSet() : Relations.getOutputIds(relation);
-        context.noteLockedRows(
-                node,
-                listScans(source.relation()).stream()
-                        .filter(scan -> !ColumnSets.collectIds(scan.columns()).intersects(excludedIds))
-                        .flatMap(scan -> replaceViewFragment(context, scan))
-                        .map(scan -> new LockedRows(scan, hasColumns(scan, outputIds) ? relation : null))
-                        .toList());
-        return new BoundQuery(relation, query.names(), query.outputs(), query.order(), query.origins());
     }
 
-    /** The stored rows of a materialized view cannot be traced to those of its inputs, so new scans of the input tables stand for them. */
-    private static Stream<Relation.Scan> replaceViewFragment(BindContext context, Relation.Scan scan) {
-        if (scan.table().kind() != TableKind.VIEW_FRAGMENT) {
-            return Stream.of(scan);
-        }
-        Plan rows = context.getCatalog().getFragment(scan.table().id()).rows();
-        Relation inputs = new PlanImporter(context.getPlanning(), context.getCatalog())
-                .importPlan(rows)
-                .relation();
-        return listScans(inputs).stream().flatMap(input -> replaceViewFragment(context, input));
+    /** Returns the hidden parameter that holds the number of candidate rows to read. */
+    public Expression getCandidateCount() {
+        return new Expression.Parameter(parameterIndex + 1, SqlType.INT8);
     }
 
-    /** The locked rows are found by a plan of their own, whose LIMIT must keep the same rows as that of the statement. */
-    private static Relation breakTiesByKey(Relation relation) {
-        Relation mapped = Relations.mapInputs(relation, LockedRows::breakTiesByKey);
-        if (!(mapped instanceof Relation.TopK topK)) {
-            return mapped;
+    /** Returns the operator of {@code statement} that has the rows of these clauses, which are in a correlated subquery. */
+    public Relation findDecorrelatedRows(Relation statement) {
+        Relation rows = findRowsWithKeys(statement);
+        if (rows == null) {
+            throw SqlException.createUnsupported(
+                    "a locking clause in a correlated subquery whose rows are aggregated, tested by NOT EXISTS or may be several values");
         }
-        BitSet inputIds = Relations.getOutputIds(topK.input());
-        List<Column> keys = listScans(topK.input()).stream()
-                .filter(scan -> hasColumns(scan, inputIds))
-                .flatMap(scan -> scan.getColumns(scan.table().primaryKey()).stream())
-                .toList();
-        return new Relation.TopK(
-                topK.input(),
-                topK.groupColumns(),
-                Repeatability.breakTies(topK.order(), keys),
-                topK.limit(),
-                topK.offset());
+        return rows;
     }
 
-    /** Returns the scans of {@code relation}, except those that it only tests for a match. */
-    private static List<Relation.Scan> listScans(Relation relation) {
-        if (relation instanceof Relation.Scan scan) {
-            return List.of(scan);
-        }
-        if (relation instanceof Relation.Join join
-                && (join.kind() == Plan.JoinKind.SEMI || join.kind() == Plan.JoinKind.ANTI)) {
-            return listScans(join.left());
-        }
-        List<Relation.Scan> scans = new ArrayList<>();
-        Relations.getInputs(relation).forEach(input -> scans.addAll(listScans(input)));
-        return scans;
+    /** Returns whether {@code rows} has the primary key of every target. */
+    public boolean hasKeys(Relation rows) {
+        BitSet outputIds = Relations.getOutputIds(rows);
+        return targets.stream()
+                .flatMap(target -> target.getKeyColumns().stream())
+                .allMatch(column -> outputIds.get(column.index()));
     }
 
-    private static boolean hasColumns(Relation.Scan scan, BitSet ids) {
-        return scan.columns().stream().allMatch(column -> ids.get(column.index()));
+    private @Nullable Relation findRowsWithKeys(Relation rows) {
+        return switch (rows) {
+            // Below these, the rows of a subquery may not be restricted to those of the outer query yet.
+            case Relation.Aggregate _, Relation.Union _ -> null;
+            case Relation.Join join when join.kind() == Plan.JoinKind.ANTI -> findRowsWithKeys(join.left());
+            case Relation.Join join
+            when join.kind() == Plan.JoinKind.SEMI && hasKeys(join.right()) ->
+                new Relation.Join(Plan.JoinKind.INNER, join.left(), join.right(), join.conditions());
+            case Relation.Join _, Relation.Filter _, Relation.TopK _ when hasKeys(rows) -> rows;
+            default ->
+                Relations.getInputs(rows).stream()
+                        .map(this::findRowsWithKeys)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+        };
     }
 }

@@ -50,12 +50,11 @@ final class QueryBinder {
     }
 
     private BoundQuery bindBody(QueryNode query, Scope scope) {
-        FromBinder.Source source = null;
-        BoundQuery bound = switch (query.body()) {
+        return switch (query.body()) {
             case QueryNode.Select select -> {
                 SelectBinder binder = new SelectBinder(context, select, scope);
-                source = binder.getSource();
-                yield binder.bindSelect(query.order(), selected -> applyLimit(selected, query, scope));
+                yield binder.bindSelect(
+                        query.order(), selected -> applyLockingAndLimit(selected, binder.getSource(), query, scope));
             }
             case QueryNode.ValuesList values -> applyOrder(bindValues(values, scope), query, scope);
             case QueryNode.SetOperation operation ->
@@ -69,9 +68,14 @@ final class QueryBinder {
                                                 .toList()),
                         query,
                         scope);
-            case QueryNode.Nested nested -> applyOrder(bindQuery(nested.query(), scope), query, scope);
+            case QueryNode.Nested(QueryNode nested) ->
+                query.order().isEmpty()
+                                && query.limit() == null
+                                && query.offset() == null
+                                && nested.locking().isEmpty()
+                        ? bindQuery(nested.withLocking(query.locking()), scope)
+                        : applyOrder(bindQuery(nested, scope), query, scope);
         };
-        return query.lockedNames() == null ? bound : LockedRows.bindLocking(context, query, bound, source);
     }
 
     private BoundQuery bindValues(QueryNode.ValuesList values, Scope scope) {
@@ -99,7 +103,7 @@ final class QueryBinder {
     /** Applies the clauses of {@code query} to a body whose input columns they cannot see. */
     private BoundQuery applyOrder(BoundQuery body, QueryNode query, Scope scope) {
         if (query.order().isEmpty()) {
-            return applyLimit(body, query, scope);
+            return applyLockingAndLimit(body, null, query, scope);
         }
         Projection projection = body.materialize(context);
         List<Expression> outputs = List.copyOf(projection.columns());
@@ -107,15 +111,24 @@ final class QueryBinder {
                 context,
                 scope.createChild(FromBinder.createFields(null, body.names(), projection.columns())),
                 Clause.createScalarClause("this ORDER BY"));
-        return applyLimit(
+        return applyLockingAndLimit(
                 new BoundQuery(
                         projection.relation(),
                         body.names(),
                         outputs,
                         new SelectList(body.names(), outputs, body.origins()).bindOrder(query.order(), binder),
                         body.origins()),
+                null,
                 query,
                 scope);
+    }
+
+    private BoundQuery applyLockingAndLimit(
+            BoundQuery body, FromBinder.@Nullable Source from, QueryNode query, Scope scope) {
+        return query.locking().isEmpty()
+                ? applyLimit(body, query, scope)
+                : new LockingBinder(context, query.locking())
+                        .bindClauses(body, from, rows -> applyLimit(rows, query, scope));
     }
 
     private BoundQuery applyLimit(BoundQuery body, QueryNode query, Scope scope) {

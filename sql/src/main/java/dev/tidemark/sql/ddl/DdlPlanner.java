@@ -150,6 +150,9 @@ public final class DdlPlanner {
         }
         BindContext context = createContext(catalog);
         BoundQuery query = new Binder(context).bindDefinitionQuery(create.query(), create.columnNames());
+        if (!context.getLockedQueries().listRows().isEmpty()) {
+            throw SqlException.createUnsupported("a locking clause with CREATE TABLE AS");
+        }
         List<Definition.ColumnSpecification> columns =
                 Binder.describeColumns(query.names(), query.outputs(), query.origins()).stream()
                         .map(column ->

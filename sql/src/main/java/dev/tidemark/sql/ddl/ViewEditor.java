@@ -41,7 +41,7 @@ public final class ViewEditor {
                 create.materialized(),
                 create.queryText(),
                 create.resultTable());
-        if (!context.listLockedRows().isEmpty()) {
+        if (!context.getLockedQueries().listRows().isEmpty()) {
             // A reader of the view would not lock them.
             throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE in the definition of a view");
         }

@@ -117,6 +117,7 @@ public final class Intrinsics {
             case Entropy.FUNCTION, Entropy.ASCENDING_FUNCTION -> Entropy.compileCall(call, arguments);
             case DeferredErrors.DEFER_FUNCTION -> DeferredErrors.compileDefer(arguments[0]);
             case DeferredErrors.RAISE_FUNCTION -> DeferredErrors.compileRaise(arguments[0]);
+            case RowLockIds.FUNCTION -> RowLockIds.compileCall(arguments);
             case REPRESENTATION ->
                 (row, context) ->
                         Bytes.wrap(Row.of(arguments[0].evaluate(row, context)).getEncoded());

@@ -31,6 +31,7 @@ import dev.tidemark.sql.parser.SqlParser.ValuesContext;
 import dev.tidemark.sql.parser.SqlParser.WithContext;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.FromNode;
+import dev.tidemark.sql.syntax.LockingClause;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -101,7 +102,7 @@ final class QueryBuilder {
                 buildOrder(context.orderBy()),
                 buildLimit(context.limit(0)),
                 offset,
-                buildLockedNames(context.locking()));
+                context.locking().stream().map(QueryBuilder::buildLockingClause).toList());
     }
 
     private @Nullable ExpressionNode buildLimit(@Nullable LimitContext context) {
@@ -113,17 +114,18 @@ final class QueryBuilder {
                 : expressions.buildOptional(context.expression());
     }
 
-    /** Nothing waits for a lock, so its strength, NOWAIT and SKIP LOCKED make no difference. */
-    private static @Nullable List<String> buildLockedNames(List<LockingContext> clauses) {
-        if (clauses.isEmpty()) {
-            return null;
-        }
-        return clauses.stream().anyMatch(clause -> clause.identifier().isEmpty())
-                ? List.of()
-                : clauses.stream()
-                        .flatMap(clause -> clause.identifier().stream())
-                        .map(Tokens::getName)
-                        .toList();
+    private static LockingClause buildLockingClause(LockingContext context) {
+        boolean hasKey = context.KEY() != null;
+        LockingClause.Mode mode = context.UPDATE() != null
+                ? (hasKey ? LockingClause.Mode.NO_KEY_UPDATE : LockingClause.Mode.UPDATE)
+                : (hasKey ? LockingClause.Mode.KEY_SHARE : LockingClause.Mode.SHARE);
+        LockingClause.WaitPolicy waitPolicy = context.NOWAIT() != null
+                ? LockingClause.WaitPolicy.NOWAIT
+                : context.LOCKED() != null ? LockingClause.WaitPolicy.SKIP_LOCKED : LockingClause.WaitPolicy.WAIT;
+        return new LockingClause(
+                mode,
+                waitPolicy,
+                context.identifier().stream().map(Tokens::getName).toList());
     }
 
     /** INTERSECT binds more tightly than UNION and EXCEPT. */

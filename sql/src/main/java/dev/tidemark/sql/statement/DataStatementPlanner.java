@@ -1,11 +1,11 @@
 package dev.tidemark.sql.statement;
 
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
-import dev.tidemark.sql.binder.LockedRows;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
@@ -46,6 +46,7 @@ final class DataStatementPlanner {
     private final Binder binder;
 
     private @Nullable List<ResultColumn> columns;
+    private List<LockPlan> locks = List.of();
     private boolean callsSystemFunction;
 
     DataStatementPlanner(BindContext context) {
@@ -79,17 +80,27 @@ final class DataStatementPlanner {
                 columns,
                 namedColumns,
                 context.dependsOnCatalog(),
-                context.listLockedRows().stream().map(this::planLock).toList(),
+                locks,
                 callsSystemFunction);
     }
 
-    private LockPlan planLock(LockedRows locked) {
-        List<Expression> outputs = List.copyOf(locked.scan().columns());
-        return new LockPlan(
-                locked.scan().table().id(),
-                locked.relation() == null
-                        ? null
-                        : new StatementPlan.Query(createPlan(locked.relation(), outputs), List.of(), outputs.size()));
+    /** Binds and plans the locking clauses of a statement that only reads. */
+    private BoundQuery bindRead(QueryNode node) {
+        context.getLockedQueries().enableSkipping();
+        BoundQuery query = binder.bindQuery(node);
+        planLocks(query.relation());
+        return query;
+    }
+
+    private void planLocks(Relation statement) {
+        locks = new LockPlanner(statement, this::planQuery)
+                .planLocks(context.getLockedQueries().listRows());
+    }
+
+    private void refuseLocks(String construct) {
+        if (!locks.isEmpty()) {
+            throw SqlException.createUnsupported("a locking clause with " + construct);
+        }
     }
 
     private Action planAction(DataStatement statement) {
@@ -105,12 +116,12 @@ final class DataStatementPlanner {
                         .toList());
             case DataStatement.CopyIn copy -> planCopyIn(copy);
             case DataStatement.CopyOut copy -> {
-                BoundQuery query = binder.bindQuery(copy.query());
+                BoundQuery query = bindRead(copy.query());
                 yield new Action.CopyOut(
                         planQuery(query), describeColumns(query), CopyOptions.parseOptions(copy.options()));
             }
             case DataStatement.Declare declare -> {
-                BoundQuery query = binder.bindQuery(declare.query());
+                BoundQuery query = bindRead(declare.query());
                 yield new Action.Declare(declare.name(), declare.held(), planQuery(query), describeColumns(query));
             }
             case DataStatement.Explain explain -> {
@@ -125,7 +136,8 @@ final class DataStatementPlanner {
             }
             case DataStatement.Subscribe subscribe -> {
                 context.getPlanning().enableTieBreakingByKey();
-                BoundQuery query = binder.bindQuery(subscribe.query());
+                BoundQuery query = bindRead(subscribe.query());
+                refuseLocks("SUBSCRIBE");
                 columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
                 // A resumed subscription must break ties as the first one did, whatever the join order is by then.
                 Plan plan = createPlan(
@@ -151,7 +163,10 @@ final class DataStatementPlanner {
 
     private Action planSelect(DataStatement.Select select) {
         List<Action.SettingChange> changes = new ArrayList<>();
-        BoundQuery query = binder.bindQuery(extractSettingChanges(select.query(), changes));
+        BoundQuery query = bindRead(extractSettingChanges(select.query(), changes));
+        if (select.asOf() != null) {
+            refuseLocks("AS OF");
+        }
         columns = describeColumns(query);
         return new Action.Query(planQuery(query), bindTimestamp(select.asOf(), "AS OF"), changes);
     }
@@ -205,6 +220,7 @@ final class DataStatementPlanner {
 
     private StatementPlan.Write planWrite(BoundWrite write) {
         columns = write.returning();
+        planLocks(write.relation());
         return new StatementPlan.Write(
                 createPlan(write.relation(), write.outputs()),
                 write.tableId(),

@@ -1,11 +1,64 @@
 package dev.tidemark.sql.statement;
 
+import com.google.common.math.LongMath;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.binder.LockedRows;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.syntax.LockingClause;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a locking clause covers of one table.
+ * Finds the rows that the locking clauses of one query of a statement cover.
  *
- * @param rows returns those rows with all columns, which are NULL where an outer join found none; absent for the whole table
+ * @param candidates returns the primary key of each of {@code targets}, which is NULL where an outer join found no row. It omits the
+ *     skipped rows. With a {@code limit}, it returns the first rows in order, as many as its hidden parameter says.
+ * @param limit the query's LIMIT. As in PostgreSQL, the rows of {@code offset} are locked too.
+ * @param isCorrelated whether skipping a row can add any other row to the candidates
+ * @param parameterIndex the first of the hidden parameters of this plan, which follow those of the statement
  */
-public record LockPlan(int tableId, StatementPlan.@Nullable Query rows) {}
+public record LockPlan(
+        List<Target> targets,
+        StatementPlan.Query candidates,
+        @Nullable Expression limit,
+        @Nullable Expression offset,
+        boolean isCorrelated,
+        int parameterIndex) {
+    /** A table whose rows are locked. {@code keyColumns} are the positions of its primary key in a candidate. */
+    public record Target(
+            int tableId, List<Integer> keyColumns, LockingClause.Mode mode, LockingClause.WaitPolicy waitPolicy) {}
+
+    /** Returns {@code context} with values for the hidden parameters of this plan. */
+    public StatementContext bindParameters(StatementContext context, Collection<Long> skippedIds, long candidateCount) {
+        @Nullable
+        Object[] values = Arrays.copyOf(
+                context.parameters().getValues(),
+                Math.max(context.parameters().getValues().length, parameterIndex + LockedRows.PARAMETER_COUNT));
+        values[parameterIndex] = Row.of(skippedIds.toArray());
+        values[parameterIndex + 1] = candidateCount;
+        return new StatementContext(Row.of(values), context.startMicros(), context.seed(), context.settings());
+    }
+
+    /** Returns how many candidates to lock, which is {@link Long#MAX_VALUE} for all. The statement itself rejects a negative count. */
+    public long evaluateRowCount(StatementContext context) {
+        return evaluateCount(limit, context) instanceof Long limitCount
+                ? LongMath.saturatedAdd(limitCount, Objects.requireNonNullElse(evaluateCount(offset, context), 0L))
+                : Long.MAX_VALUE;
+    }
+
+    public boolean hasWaitPolicy(LockingClause.WaitPolicy waitPolicy) {
+        return targets.stream().anyMatch(target -> target.waitPolicy() == waitPolicy);
+    }
+
+    private static @Nullable Long evaluateCount(@Nullable Expression count, StatementContext context) {
+        return count != null && ExpressionCompiler.compile(count).evaluate(Row.EMPTY, context) instanceof Long value
+                ? Long.valueOf(Math.max(value, 0))
+                : null;
+    }
+}

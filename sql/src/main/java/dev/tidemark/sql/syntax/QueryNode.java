@@ -3,20 +3,16 @@ package dev.tidemark.sql.syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A query: a body with its WITH, ORDER BY, LIMIT, OFFSET and locking clauses.
- *
- * @param lockedNames present with FOR UPDATE or FOR SHARE: the relations after OF, or none for all of them
- */
+/** A query: a body with its WITH, ORDER BY, LIMIT, OFFSET and locking clauses. */
 public record QueryNode(
         List<CommonTable> commonTables,
         Body body,
         List<SortItem> order,
         @Nullable ExpressionNode limit,
         @Nullable ExpressionNode offset,
-        @Nullable List<String> lockedNames) {
+        List<LockingClause> locking) {
     public static QueryNode of(Body body) {
-        return new QueryNode(List.of(), body, List.of(), null, null, null);
+        return new QueryNode(List.of(), body, List.of(), null, null, List.of());
     }
 
     /** Returns {@code SELECT columnNames FROM table}, with all columns if {@code columnNames} is empty. */
@@ -30,9 +26,13 @@ public record QueryNode(
         return of(new Select(false, List.of(), items, List.of(new FromNode.Table(table, null)), null, null, null));
     }
 
+    public QueryNode withLocking(List<LockingClause> clauses) {
+        return clauses.isEmpty() ? this : new QueryNode(commonTables, body, order, limit, offset, clauses);
+    }
+
     /** Returns whether the query consists of its body alone. */
     public boolean isBodyOnly() {
-        return commonTables.isEmpty() && order.isEmpty() && limit == null && offset == null && lockedNames == null;
+        return commonTables.isEmpty() && order.isEmpty() && limit == null && offset == null && locking.isEmpty();
     }
 
     /** The part of a query that produces its rows. */

@@ -67,12 +67,11 @@ class CursorTest extends AtomicModeFixture {
 
     @Test
     void appliesTheLockingClauseOfItsQuery() {
-        String claim = "BEGIN; DECLARE c CURSOR" + QUERY + " FOR UPDATE; FETCH c";
+        String claim = "BEGIN; DECLARE c CURSOR" + QUERY + " FOR UPDATE NOWAIT; FETCH c";
         try (WireClient other = WireClient.connect(cluster.getSqlPort(1), "user", USER_NAME)) {
             client.runQuery(claim);
-            other.runQuery(claim);
-            assertThat(other.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
-            assertThat(client.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+            assertThat(other.runQuery(claim)).endsWith("E(55P03) Z(E)");
+            assertThat(client.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
         }
     }
 

@@ -1,0 +1,251 @@
+package dev.tidemark.gateway.coordinator;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.math.LongMath;
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.protocol.LockRequest;
+import dev.tidemark.commit.protocol.RowLock;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.statement.LockPlan;
+import dev.tidemark.sql.syntax.LockingClause;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks the rows of one statement that is answered before its commit. It finds them at the snapshot, asks the sequencer for their locks,
+ * and starts over at a later snapshot if one of them has changed. One thread runs it, once.
+ */
+final class LockAcquisition {
+    /** SKIP LOCKED sends this many candidates more than its LIMIT needs, so that concurrent claims normally take one request each. */
+    private static final long INITIAL_SPARE_COUNT = 32;
+
+    private static final int SPARE_GROWTH_FACTOR = 4;
+    private static final int MAX_PASS_COUNT = 1_000;
+
+    private static final SqlError ROW_CHANGED = SqlError.of(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a row to lock has changed, and an open cursor or DDL prevents a later snapshot")
+            .withHint("Retry the transaction.");
+
+    private final Host host;
+    private final TransactionLocks locks;
+    private final Statement statement;
+    private final LockingClauses clauses;
+
+    /** By {@link LockPlan#parameterIndex}. */
+    private final SetMultimap<Integer, Long> skippedIds = LinkedHashMultimap.create();
+
+    private final Set<RowLock> grantedLocks = new HashSet<>();
+
+    /** The granted locks whose rows the snapshot shows as they were at the grant, or later. */
+    private final Set<RowLock> currentLocks = new HashSet<>();
+
+    private StatementContext context;
+    private boolean isSnapshotCurrent;
+    private long spareCount;
+    private boolean mayReadSpareRows = true;
+
+    /** The transaction of the statement. */
+    interface Host {
+        /** Returns the workspace, with exactly the answered statements evaluated. */
+        Workspace openAnsweredWorkspace();
+
+        /** Returns the index of the first statement of the workspace that {@code statement} does not see. */
+        int findReadIndex(Statement statement);
+
+        /**
+         * Moves the snapshot to the latest timestamp, or returns false if it cannot.
+         *
+         * @throws SqlException 40001 if an earlier result does not hold there
+         */
+        boolean tryAdvanceSnapshot();
+
+        UpdateCursor executeQuery(Statement statement, Cancellation cancellation);
+    }
+
+    /** {@code isSnapshotCurrent} is whether the transaction takes its snapshot during this statement. */
+    LockAcquisition(Host host, TransactionLocks locks, Statement statement, boolean isSnapshotCurrent) {
+        this.host = host;
+        this.locks = locks;
+        this.statement = statement;
+        this.isSnapshotCurrent = isSnapshotCurrent;
+        clauses = Objects.requireNonNull(statement.locking());
+        context = statement.context();
+        spareCount = INITIAL_SPARE_COUNT;
+    }
+
+    /** Returns the statement to run at the snapshot, which omits the skipped rows. After an exception, it holds no new lock. */
+    Statement lockRows() {
+        try {
+            for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
+                if (tryLockRows(host.openAnsweredWorkspace())) {
+                    return statement.withLocking(context, null);
+                }
+            }
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the rows to lock changed in each of " + MAX_PASS_COUNT + " attempts");
+        } finally {
+            locks.releaseTentativeLocksExcept(Set.of());
+        }
+    }
+
+    /** Returns false if the candidates must be read again. */
+    private boolean tryLockRows(Workspace workspace) {
+        Catalog catalog = workspace.getLive().getCatalog();
+        boolean isWrite = statement.planner().apply(catalog).getTargetTable() != null;
+        List<LockingClauses.Plan> plans = clauses.planner().apply(catalog);
+        List<LockCandidates> lockedRows = new ArrayList<>();
+        for (int index = 0; index < plans.size(); index++) {
+            LockCandidates rows = tryLockPlan(workspace, plans.get(index), index, lockedRows);
+            if (rows == null) {
+                return false;
+            }
+            lockedRows.add(rows);
+        }
+        for (LockCandidates rows : lockedRows) {
+            // FOR KEY SHARE permits the updates that FOR NO KEY UPDATE announces.
+            rows.createReads(catalog, lock -> locks.confirmLock(lock) && lock.mode() != LockingClause.Mode.KEY_SHARE)
+                    .forEach(workspace.getLive()::requireRowsUnchanged);
+        }
+        // The commit evaluates a write again, which must then select no other rows than these.
+        for (int index = 0; isWrite && index < plans.size(); index++) {
+            validateCandidates(workspace, index);
+        }
+        return true;
+    }
+
+    /** Returns the locked rows of {@code plan}, or null if the candidates of the statement must be read again. */
+    private @Nullable LockCandidates tryLockPlan(
+            Workspace workspace, LockingClauses.Plan plan, int planIndex, List<LockCandidates> earlierRows) {
+        LockPlan lock = plan.lock();
+        long rowCount = lock.evaluateRowCount(context);
+        LockCandidates candidates = readCandidates(workspace, plan, planIndex, rowCount);
+        Set<Long> skipped = skippedIds.get(lock.parameterIndex());
+        int oldSkippedCount = skipped.size();
+        LockCandidates firstRows = candidates.selectRows(skipped, rowCount);
+        if (currentLocks.containsAll(firstRows.listLocks())) {
+            return firstRows;
+        }
+        Set<RowLock> retainedLocks = new HashSet<>(candidates.listLocks());
+        earlierRows.forEach(rows -> retainedLocks.addAll(rows.listLocks()));
+        grantedLocks.retainAll(retainedLocks);
+        currentLocks.retainAll(retainedLocks);
+        boolean isCurrent =
+                requestLocks(workspace, candidates, rowCount, skipped, locks.listTentativeLocksExcept(retainedLocks));
+        context = lock.bindParameters(context, skipped, rowCount);
+        currentLocks.addAll(grantedLocks);
+        LockCandidates rows = candidates.selectRows(skipped, rowCount);
+        if (rows.isTruncated()) {
+            spareCount = Math.min(spareCount * SPARE_GROWTH_FACTOR, LockRequest.MAX_LOCKS_PER_OWNER / 2);
+        }
+        boolean isComplete = !rows.isTruncated()
+                && !(lock.isCorrelated() && skipped.size() > oldSkippedCount)
+                && grantedLocks.containsAll(rows.listLocks());
+        return isCurrent && isComplete ? rows : null;
+    }
+
+    private LockCandidates readCandidates(Workspace workspace, LockingClauses.Plan plan, int planIndex, long rowCount) {
+        LockPlan lock = plan.lock();
+        Set<Long> skipped = skippedIds.get(lock.parameterIndex());
+        boolean readsSpareRows =
+                mayReadSpareRows && rowCount > 0 && lock.hasWaitPolicy(LockingClause.WaitPolicy.SKIP_LOCKED);
+        long maxCount = LongMath.saturatedAdd(rowCount, readsSpareRows ? spareCount : 0);
+        context = lock.bindParameters(context, skipped, rowCount);
+        try {
+            return LockCandidates.read(
+                    workspace,
+                    host.findReadIndex(statement),
+                    plan,
+                    lock.bindParameters(context, skipped, maxCount),
+                    maxCount);
+        } catch (SqlException e) {
+            if (e.getState().isDataError() && readsSpareRows) {
+                // The error may be that of a row that the statement does not need.
+                mayReadSpareRows = false;
+                return readCandidates(workspace, plan, planIndex, rowCount);
+            }
+            if (e.getState().isDataError()) {
+                validateCandidates(workspace, planIndex);
+            }
+            throw e;
+        }
+    }
+
+    /** Returns false if a row has changed, and the snapshot has moved past all grants so far. */
+    private boolean requestLocks(
+            Workspace workspace,
+            LockCandidates candidates,
+            long rowCount,
+            Set<Long> skipped,
+            List<RowLock> releasedLocks) {
+        LiveTransaction live = workspace.getLive();
+        Set<RowLock> changedLocks = new HashSet<>();
+        long remainingCount = rowCount;
+        long grantTimestamp = 0;
+        for (List<LockCandidates.Candidate> rows : candidates.listBatches()) {
+            if (remainingCount == 0) {
+                break;
+            }
+            TransactionLocks.Batch batch = new TransactionLocks.Batch(
+                    candidates.targets(),
+                    rows,
+                    (int) Math.min(remainingCount, rows.size()),
+                    live.getTimestamp(),
+                    isSnapshotCurrent,
+                    clauses.timeoutMillis());
+            SequencerResponse.LocksGranted granted =
+                    locks.acquireLocks(batch, grantTimestamp == 0 ? releasedLocks : List.of());
+            grantTimestamp = granted.timestamp();
+            skipped.addAll(granted.skippedIds());
+            remainingCount -= rows.subList(0, granted.candidateCount()).stream()
+                    .filter(row -> !row.isSkipped(candidates.targets(), granted.skippedIds()))
+                    .count();
+            for (RowLock lock : TransactionLocks.listGrantedLocks(batch, granted)) {
+                grantedLocks.add(lock);
+                if (granted.changedIds().contains(lock.id()) && !currentLocks.contains(lock)) {
+                    changedLocks.add(lock);
+                }
+            }
+        }
+        if (changedLocks.isEmpty()) {
+            return true;
+        }
+        if (host.tryAdvanceSnapshot()) {
+            isSnapshotCurrent = true;
+            return false;
+        }
+        // The sequencer also reports the rows of a snapshot that is older than its tail.
+        for (ReadSet reads : candidates.createReads(live.getCatalog(), changedLocks::contains)) {
+            if (reads.hasChanges(workspace.getSource(), live.getTimestamp(), grantTimestamp)) {
+                throw ROW_CHANGED.toException();
+            }
+        }
+        return true;
+    }
+
+    /** Runs the plan at {@code planIndex} as a query of the transaction, so that the commit validates its rows or its error. */
+    private void validateCandidates(Workspace workspace, int planIndex) {
+        Statement query = new Statement(
+                catalog -> clauses.planner().apply(catalog).get(planIndex).candidates(), context, null);
+        host.executeQuery(
+                        statement.readPosition() instanceof ReadPosition position
+                                ? query.withReadPosition(position)
+                                : query,
+                        workspace.getCancellation())
+                .drain(_ -> {});
+    }
+}

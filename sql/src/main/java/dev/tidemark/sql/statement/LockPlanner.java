@@ -1,0 +1,80 @@
+package dev.tidemark.sql.statement;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.LockedRows;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Plans the locking clauses of a bound statement, and refuses those whose rows are not rows of tables. */
+final class LockPlanner {
+    private final Relation statement;
+    private final Function<BoundQuery, StatementPlan.Query> queryPlanner;
+
+    /** {@code statement} is the relation of the whole statement. */
+    LockPlanner(Relation statement, Function<BoundQuery, StatementPlan.Query> queryPlanner) {
+        this.statement = statement;
+        this.queryPlanner = queryPlanner;
+    }
+
+    List<LockPlan> planLocks(List<LockedRows> queries) {
+        return queries.stream()
+                .filter(locked -> !locked.targets().isEmpty())
+                .map(this::planLock)
+                .toList();
+    }
+
+    private LockPlan planLock(LockedRows locked) {
+        if (!locked.hasKeys(locked.relation())
+                || locked.targets().stream()
+                        .anyMatch(target -> target.scan().table().kind() != TableKind.BASE)) {
+            throw SqlError.of(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "a locking clause is not allowed with aggregates, GROUP BY, DISTINCT, window functions, set operations"
+                                    + " or the stored rows of a materialized view")
+                    .withHint(
+                            "Move the clause to a subquery that returns rows of tables, or name those tables after OF.")
+                    .toException();
+        }
+        List<Expression> keys = new ArrayList<>();
+        List<LockPlan.Target> targets = new ArrayList<>();
+        for (LockedRows.Target target : locked.targets()) {
+            int startIndex = keys.size();
+            keys.addAll(target.getKeyColumns());
+            targets.add(new LockPlan.Target(
+                    target.scan().table().id(),
+                    IntStream.range(startIndex, keys.size()).boxed().toList(),
+                    target.mode(),
+                    target.waitPolicy()));
+        }
+        if (Relations.isCorrelated(locked.relation())) {
+            StatementPlan.Query rows = planKeys(locked.findDecorrelatedRows(statement), keys, List.of());
+            return new LockPlan(targets, rows, null, null, true, locked.parameterIndex());
+        }
+        if (!locked.isLimited()) {
+            return new LockPlan(
+                    targets, planKeys(locked.relation(), keys, List.of()), null, null, false, locked.parameterIndex());
+        }
+        Relation.TopK topK = (Relation.TopK) locked.relation();
+        StatementPlan.Query rows = topK.limit() == null
+                ? planKeys(topK.input(), keys, List.of())
+                : planKeys(
+                        new Relation.TopK(topK.input(), List.of(), topK.order(), locked.getCandidateCount(), null),
+                        keys,
+                        topK.order());
+        return new LockPlan(targets, rows, topK.limit(), topK.offset(), false, locked.parameterIndex());
+    }
+
+    private StatementPlan.Query planKeys(Relation rows, List<Expression> keys, List<AggregateCall.Ordering> order) {
+        return queryPlanner.apply(new BoundQuery(rows, List.of(), keys, order, List.of()));
+    }
+}
