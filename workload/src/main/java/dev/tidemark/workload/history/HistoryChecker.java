@@ -24,8 +24,10 @@ final class HistoryChecker implements AutoCloseable {
     private final Violations violations;
     private final LongAdder checkedStatementCount = new LongAdder();
 
-    /** For each account, the commit timestamp of the last transaction that locked it. */
-    private final Map<List<@Nullable Object>, Long> lockTimestamps = new HashMap<>();
+    /** For each account, the latest end of the {@link HoldInterval}s of the commits that locked it, and of those that did so exclusively. */
+    private final Map<List<@Nullable Object>, Long> lockEndNanos = new HashMap<>();
+
+    private final Map<List<@Nullable Object>, Long> exclusiveLockEndNanos = new HashMap<>();
 
     /** For each unexplained aborted transaction, the DDL that each replayed state still needs in order to be its snapshot. */
     private final IdentityHashMap<HistoryEvent, List<Set<String>>> requiredDdl = new IdentityHashMap<>();
@@ -78,10 +80,10 @@ final class HistoryChecker implements AutoCloseable {
             lastCommitTimestamp = event.timestamp();
         }
         switch (event.response()) {
-            case Response.Commit(List<ClientResult> results, long snapshotTimestamp) -> {
+            case Response.Commit(List<ClientResult> results, HoldInterval holdInterval) -> {
                 compareResults("write_result", event, replayCommit(event), results);
                 if (Statements.isLockingQuery(event.statements().getFirst())) {
-                    checkLocks(event, results.getFirst(), snapshotTimestamp);
+                    checkLocks(event, results.getFirst(), holdInterval);
                 }
             }
             case Response.RecoveredCommit(long rowCount) -> {
@@ -139,18 +141,21 @@ final class HistoryChecker implements AutoCloseable {
         return List.of();
     }
 
-    /** Of two overlapping transactions that lock one row, at most one may commit. */
-    private void checkLocks(HistoryEvent commit, ClientResult lockedRows, long snapshotTimestamp) {
+    /** Of two transactions that held one row at the same time, at most one may commit, unless both locks were shared. */
+    private void checkLocks(HistoryEvent commit, ClientResult lockedRows, HoldInterval holdInterval) {
+        boolean isShared = Statements.hasSharedLock(commit.statements().getFirst());
         for (List<@Nullable Object> row : lockedRows.rows()) {
-            Long previousTimestamp = lockTimestamps.put(row, commit.timestamp());
-            if (previousTimestamp != null && previousTimestamp > snapshotTimestamp) {
+            if ((isShared ? exclusiveLockEndNanos : lockEndNanos).getOrDefault(row, Long.MIN_VALUE)
+                    > holdInterval.startNanos()) {
                 violations.report(
                         "lock_conflict",
-                        "row %s was locked by the commit at %d, after the snapshot %d of %s",
+                        "row %s was received before an earlier locker sent its COMMIT: %s",
                         row,
-                        previousTimestamp,
-                        snapshotTimestamp,
                         commit.describeEvent());
+            }
+            lockEndNanos.merge(row, holdInterval.endNanos(), Math::max);
+            if (!isShared) {
+                exclusiveLockEndNanos.merge(row, holdInterval.endNanos(), Math::max);
             }
         }
     }

@@ -75,7 +75,7 @@ final class HistoryConnection implements AutoCloseable {
             session = database.openSession(options.getSocketTimeout(), setupStatements);
             lateReplies.add(reply.whenComplete((_, _) -> oldSession.close()));
             SQLException error = new SQLException("no reply within " + options.getSocketTimeout(), "08006", e);
-            return new Reply(List.of(), error, List.of(), 0, 0, System.nanoTime());
+            return new Reply(List.of(), error, List.of(), 0, 0, System.nanoTime(), HoldInterval.NONE);
         } catch (ExecutionException e) {
             throw new IllegalStateException("cannot send " + submission, e);
         }

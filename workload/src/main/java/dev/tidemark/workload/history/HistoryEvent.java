@@ -22,12 +22,8 @@ record HistoryEvent(
 
     /** The server's answer to a transaction. */
     sealed interface Response {
-        /**
-         * An acknowledged write, with one result per statement.
-         *
-         * @param snapshotTimestamp the snapshot of a transaction that starts with a locking query
-         */
-        record Commit(List<ClientResult> results, long snapshotTimestamp) implements Response {}
+        /** An acknowledged write, with one result per statement. */
+        record Commit(List<ClientResult> results, HoldInterval holdInterval) implements Response {}
 
         /** A write that a look-up reported as committed. The row count is defined only for a single statement. */
         record RecoveredCommit(long rowCount) implements Response {}
@@ -59,8 +55,7 @@ record HistoryEvent(
     HistoryEvent removeInterruptedStatements() {
         return switch (response) {
             case Response.Commit commit ->
-                removeInterruptedStatements(
-                        commit.results(), kept -> new Response.Commit(kept, commit.snapshotTimestamp()));
+                removeInterruptedStatements(commit.results(), kept -> new Response.Commit(kept, commit.holdInterval()));
             case Response.UntimedRead read ->
                 removeInterruptedStatements(read.results(), kept -> new Response.UntimedRead(kept, read.endNanos()));
             default -> this;

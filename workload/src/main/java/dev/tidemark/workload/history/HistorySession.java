@@ -69,6 +69,7 @@ final class HistorySession implements AutoCloseable {
     private final class Request {
         final Operation operation;
         final Submission submission;
+        final LockAttempts.@Nullable Attempt lockAttempt;
         final String id = takeId();
         final long sendNanos = System.nanoTime();
         final Duration servingTime = run.stalls().getServingTime();
@@ -80,6 +81,7 @@ final class HistorySession implements AutoCloseable {
 
         Request(Operation operation) {
             this.operation = operation;
+            lockAttempt = run.lockAttempts().beginAttempt(operation.getStatements(), sendNanos);
             if (operation.kind() == Kind.READ_AS_OF) {
                 lowerBound = run.recorder().drawRecentTimestamp(lowerBound, random);
             }
@@ -112,6 +114,9 @@ final class HistorySession implements AutoCloseable {
 
         Reply send() {
             Reply reply = sendOn(connection);
+            if (lockAttempt != null) {
+                lockAttempt.recordReply(reply);
+            }
             lastEnding = reply.getEnding();
             isAnswered = reply.error() == null || reply.hasErrorClass(ErrorClass.PERMANENT);
             if (operation.kind() == Kind.INTERRUPTED_COMMIT && reply.error() == null) {
@@ -160,7 +165,12 @@ final class HistorySession implements AutoCloseable {
 
         void recordEvent(int index, long timestamp, List<Sql> statements, Response response) {
             HistoryEvent event = new HistoryEvent(
-                    RequestIds.getTransactionId(id, index), sendNanos, lowerBound, timestamp, statements, response);
+                    RequestIds.getTransactionId(id, index),
+                    sendNanos,
+                    lowerBound,
+                    timestamp,
+                    lockAttempt == null ? statements : lockAttempt.excludeSkippedRows(statements),
+                    response);
             run.recorder().recordEvent(event);
             lowerBound = Math.max(lowerBound, timestamp);
             if (event.hasCommitted()) {
@@ -344,7 +354,7 @@ final class HistorySession implements AutoCloseable {
                         index,
                         timestamps.get(index),
                         statements,
-                        new Response.Commit(ownResults, reply.readTimestamp()));
+                        new Response.Commit(ownResults, reply.holdInterval()));
                 run.stalls().recordCommit();
             } else {
                 long timestamp = operation.kind() == Kind.READ_AS_OF ? request.lowerBound : reply.readTimestamp();
@@ -411,7 +421,10 @@ final class HistorySession implements AutoCloseable {
                     operation.getRolledBackStatements(committedCount),
                     timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
         } else if (reply.hasErrorClass(ErrorClass.PERMANENT)
-                && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))) {
+                && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))
+                && !(sqlState.equals("55P03")
+                        && request.lockAttempt != null
+                        && request.lockAttempt.explainsNowaitError())) {
             violations.report("unexpected_error", "%s: %s", reply.describeReply(), request);
         } else if (writeCount == 0
                 && sqlState.equals("40001")
@@ -481,7 +494,7 @@ final class HistorySession implements AutoCloseable {
                         outcome.commitTimestamp(),
                         statements,
                         onlyReply != null && onlyReply.results().size() == statements.size()
-                                ? new Response.Commit(onlyReply.results(), onlyReply.readTimestamp())
+                                ? new Response.Commit(onlyReply.results(), onlyReply.holdInterval())
                                 : new Response.RecoveredCommit(outcome.rowCount()));
             }
         }

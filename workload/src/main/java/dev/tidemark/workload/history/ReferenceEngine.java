@@ -123,13 +123,12 @@ final class ReferenceEngine implements AutoCloseable {
     /** Replaces the syntax that SQLite lacks by syntax with the same meaning in a serial run. */
     private static String translateStatement(String text) {
         // A text has two statements only if the first always fails.
-        return text.replaceFirst("; .*", "")
+        return Statements.removeLockingClauses(text)
+                .replaceFirst("; .*", "")
                 .replace("TRUNCATE ", "DELETE FROM ")
                 .replace(BatchTransactions.OVERSIZED_VALUE, "hex(zeroblob(2500000))")
                 .replace("MATERIALIZED VIEW", "VIEW")
-                .replace(" WITH (result_table)", "")
-                .replace(" SKIP LOCKED", "")
-                .replace(Statements.LOCKING_CLAUSE, "");
+                .replace(" WITH (result_table)", "");
     }
 
     private static String translateError(SQLiteException error, Sql statement) throws SQLiteException {

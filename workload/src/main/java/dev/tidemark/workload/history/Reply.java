@@ -20,7 +20,8 @@ record Reply(
         List<Long> noticeTimestamps,
         long commitTimestamp,
         long readTimestamp,
-        long endNanos) {
+        long endNanos,
+        HoldInterval holdInterval) {
     boolean hasErrorClass(ErrorClass errorClass) {
         return error != null && ErrorClass.classifyError(error) == errorClass;
     }

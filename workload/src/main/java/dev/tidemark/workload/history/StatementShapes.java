@@ -219,7 +219,13 @@ final class StatementShapes {
 
     /** Each returns ids of {@code history_accounts}. */
     static final List<StatementShape> LOCKING_READS = List.of(
-            of(3, "SELECT id FROM history_accounts WHERE id = {account} FOR UPDATE"),
+            of(6, "SELECT id FROM history_accounts WHERE id = {account} FOR UPDATE"),
+            of(2, "SELECT id FROM history_accounts WHERE id = {account} FOR SHARE"),
+            of(2, "SELECT id FROM history_accounts WHERE id = {account} FOR UPDATE NOWAIT"),
+            of(
+                    2,
+                    "SELECT id FROM history_accounts WHERE id <= " + LockAttempts.MAX_QUEUE_ID
+                            + " ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"),
             of(1, "SELECT id FROM history_accounts WHERE group_id = {group} ORDER BY id LIMIT 2 FOR UPDATE"));
 
     static final List<StatementShape> SWEEPS = List.of(

@@ -3,11 +3,12 @@ package dev.tidemark.workload.history;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Classifies the generated statements by their text. */
 final class Statements {
-    static final String LOCKING_CLAUSE = " FOR UPDATE";
+    private static final Pattern LOCKING_CLAUSE = Pattern.compile(" FOR (UPDATE|SHARE)( NOWAIT| SKIP LOCKED)?");
     private static final String RECOVERABLE_SUFFIX = " /* recoverable */";
     private static final String ERROR_PREFIX = "SQLSTATE ";
 
@@ -18,7 +19,15 @@ final class Statements {
     }
 
     static boolean isLockingQuery(Sql statement) {
-        return isQuery(statement) && statement.text().endsWith(LOCKING_CLAUSE);
+        return isQuery(statement) && LOCKING_CLAUSE.matcher(statement.text()).find();
+    }
+
+    static boolean hasSharedLock(Sql lockingQuery) {
+        return lockingQuery.text().contains(" FOR SHARE");
+    }
+
+    static String removeLockingClauses(String text) {
+        return LOCKING_CLAUSE.matcher(text).replaceAll("");
     }
 
     static boolean isDdl(Sql statement) {

@@ -34,6 +34,8 @@ final class SubmissionSender {
     private final Duration socketTimeout;
     private final List<ClientResult> results = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
+    private long firstResultNanos = HoldInterval.NONE.startNanos();
+    private long commitNanos = HoldInterval.NONE.endNanos();
 
     SubmissionSender(
             ClientSession session, List<String> setupStatements, Submission submission, Duration socketTimeout) {
@@ -80,7 +82,8 @@ final class SubmissionSender {
                 noticeTimestamps,
                 parseTimestamp(commitTimestamp),
                 parseTimestamp(readTimestamp),
-                System.nanoTime());
+                System.nanoTime(),
+                new HoldInterval(firstResultNanos, commitNanos));
     }
 
     private void sendPipeline() throws SQLException {
@@ -120,12 +123,15 @@ final class SubmissionSender {
                 && !Statements.isRecoverable(last);
         for (Sql statement : statements.subList(0, statements.size() - (joinsCommit ? 1 : 0))) {
             results.addAll(executeStatement(statement));
+            firstResultNanos = Math.min(firstResultNanos, System.nanoTime());
         }
         if (joinsCommit) {
+            commitNanos = System.nanoTime();
             results.add(executeStatement(Sql.joinStatements(List.of(last, Sql.of("COMMIT"))))
                     .getFirst());
         } else {
             Uninterruptibles.sleepUninterruptibly(submission.commitDelay());
+            commitNanos = System.nanoTime();
             executePipeline(Sql.of(commits ? "COMMIT" : "ROLLBACK"));
         }
     }

@@ -143,6 +143,35 @@ class HistoryCheckerTest {
                 .containsExactly("lock_conflict");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SHARE, SHARE, false", "SHARE, UPDATE, true", "UPDATE, SHARE, true"})
+    void allowsOnlySharedLocksToOverlap(String firstMode, String secondMode, boolean isViolation) throws SQLException {
+        String query = "SELECT id FROM history_accounts WHERE id = 1 FOR ";
+        assertThat(findViolations(
+                        createTransaction(20, 10, List.of(Sql.of(query + firstMode)), createRow(1)),
+                        createTransaction(30, 19, List.of(Sql.of(query + secondMode)), createRow(1))))
+                .hasSize(isViolation ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 12, false", "2, 12, true", "1, 9, true"})
+    void allowsSkippingOnlyARowThatAnotherTransactionMayHaveLocked(
+            long lockedId, long lockEndNanos, boolean isViolation) throws SQLException {
+        LockAttempts attempts = new LockAttempts();
+        List<Sql> claim = List.of(
+                Sql.of("SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"));
+        LockAttempts.Attempt locker = attempts.beginAttempt(
+                List.of(Sql.of("SELECT id FROM history_accounts WHERE id = ? FOR UPDATE", lockedId)), 5);
+        LockAttempts.Attempt skipper = attempts.beginAttempt(claim, 10);
+        ClientResult noRows = ClientResult.ofRowCount(0);
+        locker.recordReply(new Reply(
+                List.of(createRow(lockedId)), null, List.of(15L), 15, 0, lockEndNanos, new HoldInterval(6, 7)));
+        skipper.recordReply(new Reply(List.of(noRows), null, List.of(20L), 20, 0, 20, new HoldInterval(11, 19)));
+
+        assertThat(findViolations(createTransaction(20, 11, skipper.excludeSkippedRows(claim), noRows)))
+                .hasSize(isViolation ? 1 : 0);
+    }
+
     @Test
     void validatesErrorThatSavepointRolledBack() throws SQLException {
         HistoryEvent recovered = createTransaction(
@@ -250,10 +279,16 @@ class HistoryCheckerTest {
                 .containsExactly("missing_error");
     }
 
+    /** Returns a transaction that had its first result at {@code startNanos}, and sent COMMIT at its {@code timestamp}. */
     private static HistoryEvent createTransaction(
-            long timestamp, long snapshotTimestamp, List<Sql> statements, ClientResult... results) {
+            long timestamp, long startNanos, List<Sql> statements, ClientResult... results) {
         return new HistoryEvent(
-                "id", timestamp, 0, timestamp, statements, new Response.Commit(List.of(results), snapshotTimestamp));
+                "id",
+                timestamp,
+                0,
+                timestamp,
+                statements,
+                new Response.Commit(List.of(results), new HoldInterval(startNanos, timestamp)));
     }
 
     /** Returns a transaction that was open from 15 to 25, and read the table and then the view. */
@@ -280,7 +315,7 @@ class HistoryCheckerTest {
     }
 
     private static HistoryEvent createCommit(long timestamp, Sql statement, ClientResult result) {
-        return createEvent(timestamp, statement, new Response.Commit(List.of(result), 0));
+        return createEvent(timestamp, statement, new Response.Commit(List.of(result), HoldInterval.NONE));
     }
 
     private static HistoryEvent createRead(long timestamp, Sql query, long value) {

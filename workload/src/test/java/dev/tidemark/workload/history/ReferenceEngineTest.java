@@ -76,7 +76,7 @@ class ReferenceEngineTest {
                 Operation.of(Operation.Kind.INTERACTIVE_COMMIT, PlannedTransaction.Type.DEPENDENT, statements);
         Reply reply =
                 connection.sendSubmission(new Submission(operation, null, false, 0, timestamp % 4 == 0, Duration.ZERO));
-        Response response = new Response.Commit(reply.results(), timestamp);
+        Response response = new Response.Commit(reply.results(), HoldInterval.NONE);
         if (reply.error() != null) {
             sqlStates.add(reply.getEnding());
             response = new Response.Failure(reply.getEnding());

@@ -66,10 +66,12 @@ class ResubmissionsTest {
                 List.of(timestamp),
                 timestamp,
                 timestamp,
-                0);
+                0,
+                HoldInterval.NONE);
     }
 
     private static Reply createFailure(String sqlState, long timestamp) {
-        return new Reply(List.of(), new SQLException("failed", sqlState), List.of(), timestamp, 0, 0);
+        return new Reply(
+                List.of(), new SQLException("failed", sqlState), List.of(), timestamp, 0, 0, HoldInterval.NONE);
     }
 }
