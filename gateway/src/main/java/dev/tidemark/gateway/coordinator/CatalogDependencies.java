@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -95,5 +96,12 @@ public final class CatalogDependencies {
             lastPlanner = planner;
         }
         return !incomplete;
+    }
+
+    /** Timeouts and resource errors do not follow from the catalog or the data. */
+    static boolean isValidated(SqlError error) {
+        return !error.state().isRetryable()
+                && error.state() != SqlState.QUERY_CANCELED
+                && error.state() != SqlState.OUT_OF_MEMORY;
     }
 }

@@ -86,7 +86,7 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
                 && statement.readPosition() instanceof ReadPosition position
                 && position.retainedSource() instanceof ReadPosition.RetainedSource retained) {
             ExecutablePlan plan = position.planQuery(statement, retained.catalog(), state.getCatalog());
-            checkNames(statement, retained.catalog());
+            state.checkNames(statement, retained.catalog(), getReadTimestamp());
             return openCursor(plan, statement, retained.source(), null);
         }
         Catalog catalog = services.snapshots().getSnapshot().catalog();
@@ -103,24 +103,9 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
             plan = latestCatalog == catalog ? plan : statement.planner().apply(latestCatalog);
             catalog = latestCatalog;
         }
-        checkNames(statement, catalog);
+        state.checkNames(statement, catalog, getReadTimestamp());
         state.setCatalog(catalog);
         return openSingleQuery(plan, statement);
-    }
-
-    /**
-     * A statement reads the rows of the snapshot with the definitions of {@code catalog}, which may be newer. If one of its names
-     * has passed to another relation or column since, it would return a state that never existed.
-     */
-    private void checkNames(Statement statement, Catalog catalog) {
-        Long asOfTimestamp = state.getOptions().asOfTimestamp();
-        if (asOfTimestamp != null) {
-            RetiredNames.checkUnchangedSince(
-                    catalog, statement.namedColumns().get(), asOfTimestamp, SqlState.SNAPSHOT_TOO_OLD);
-        } else if (snapshot != null && !state.getOptions().singleQuery()) {
-            RetiredNames.checkUnchangedSince(
-                    catalog, statement.namedColumns().get(), snapshot.getTimestamp(), SqlState.SERIALIZATION_FAILURE);
-        }
     }
 
     /** A reader of one replica must see that replica's own rows. */
@@ -140,7 +125,7 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
     private UpdateCursor runValidatedQuery(Statement statement) {
         Workspace current = openWorkspace();
         ExecutablePlan plan = statement.planner().apply(current.getLive().getCatalog());
-        checkNames(statement, current.getLive().getCatalog());
+        state.checkNames(statement, current.getLive().getCatalog(), getReadTimestamp());
         if (plan.readsTables()) {
             state.getSentResults().addQuery();
         }
@@ -249,7 +234,7 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
         boolean areKeysChecked = evaluateNext(current, statement, () -> {
             LiveStatement write = live.getStatements().get(index);
             if (write.readsTables()) {
-                checkNames(statement, live.getCatalog());
+                state.checkNames(statement, live.getCatalog(), getReadTimestamp());
             }
             if (!statement.hidesRowCount()) {
                 write.enableDigest();
@@ -307,7 +292,7 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
         }
         LiveStatement failed = live.getStatements().get(index);
         boolean dependsOnData = failed.getFixedError() == null;
-        if (!dependsOnData && isValidated(error)) {
+        if (!dependsOnData && CatalogDependencies.isValidated(error)) {
             if (failed.getPlan() instanceof ExecutablePlan plan) {
                 current.getDependencies().addFailingPlan(plan, statement.planner());
             } else {
@@ -322,13 +307,6 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
             }
         });
         throw error.toException();
-    }
-
-    /** Timeouts and resource errors do not follow from the catalog or the data. */
-    private static boolean isValidated(SqlError error) {
-        return !error.state().isRetryable()
-                && error.state() != SqlState.QUERY_CANCELED
-                && error.state() != SqlState.OUT_OF_MEMORY;
     }
 
     private <T> T throwFatalError(SqlError error) {

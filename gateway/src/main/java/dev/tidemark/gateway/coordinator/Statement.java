@@ -97,10 +97,20 @@ public record Statement(
     }
 
     public Statement withReadPosition(ReadPosition position) {
-        return new Statement(planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position, locking);
+        return new Statement(
+                planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position, locking);
     }
 
     Statement withLocking(StatementContext newContext, @Nullable LockingClauses clauses) {
-        return new Statement(planner, namedColumns, newContext, input, hidesRowCount, digest, looksUpRelations, readPosition, clauses);
+        return new Statement(
+                planner,
+                namedColumns,
+                newContext,
+                input,
+                hidesRowCount,
+                digest,
+                looksUpRelations,
+                readPosition,
+                clauses);
     }
 }

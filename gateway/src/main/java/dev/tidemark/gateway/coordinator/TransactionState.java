@@ -1,10 +1,12 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,21 @@ final class TransactionState {
 
     RetainedQueries getRetainedQueries() {
         return retainedQueries;
+    }
+
+    /**
+     * A statement reads the rows of the snapshot with the definitions of {@code catalog}, which may be newer. If one of its names
+     * has passed to another relation or column since, it would return a state that never existed.
+     */
+    void checkNames(Statement statement, Catalog catalog, long snapshotTimestamp) {
+        Long asOfTimestamp = options.asOfTimestamp();
+        if (asOfTimestamp != null) {
+            RetiredNames.checkUnchangedSince(
+                    catalog, statement.namedColumns().get(), asOfTimestamp, SqlState.SNAPSHOT_TOO_OLD);
+        } else if (snapshotTimestamp != 0 && !options.singleQuery()) {
+            RetiredNames.checkUnchangedSince(
+                    catalog, statement.namedColumns().get(), snapshotTimestamp, SqlState.SERIALIZATION_FAILURE);
+        }
     }
 
     TransactionLocks getLocks() {

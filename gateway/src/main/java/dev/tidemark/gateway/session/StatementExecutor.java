@@ -450,7 +450,10 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources.activity().getLogin(), portal, input), portal.getPlan().onlyLooksUpRelations(), null, null);
+                StatementDigests.createDigest(resources.activity().getLogin(), portal, input),
+                portal.getPlan().onlyLooksUpRelations(),
+                null,
+                null);
         return takesLocks
                 ? LockingClauses.addTo(
                         statement,
