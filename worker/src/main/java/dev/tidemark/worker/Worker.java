@@ -164,6 +164,11 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         return newestTopology.get().version();
     }
 
+    /** Returns the version of the last topology that this worker has stored and acted on. */
+    public long getReconciledVersion() {
+        return reconciledVersion;
+    }
+
     @Override
     public @Nullable PartitionReplica findServingReplica(int partition) {
         ReplicaSupervisor supervisor = supervisors.get(partition);

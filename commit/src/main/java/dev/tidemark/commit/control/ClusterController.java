@@ -49,6 +49,7 @@ public final class ClusterController {
     private final SequencerClock clock;
     private final Retention retention;
     private final PausedGateways pausedGateways;
+    private final StallDetector stalls;
     private final AssignmentVersions assignments = new AssignmentVersions();
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
@@ -70,6 +71,7 @@ public final class ClusterController {
     private boolean hasBeenAvailable;
 
     private boolean available;
+    private FaultTolerance tolerance = FaultTolerance.NONE;
     private @Nullable PlacementPlan plan;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
@@ -80,6 +82,7 @@ public final class ClusterController {
         this.clock = clock;
         this.retention = new Retention(options);
         this.pausedGateways = new PausedGateways(log);
+        this.stalls = new StallDetector(options.workerDownTimeout());
     }
 
     /** Serves {@link ControlProtocol} and ticks, all on the single thread of {@code executor}. */
@@ -109,6 +112,7 @@ public final class ClusterController {
                 .map(status -> status.adjustForLag(lastTimestamp))
                 .toList();
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat.withPartitions(statuses), readMillis()));
+        stalls.recordHeartbeat(heartbeat, topology, readMillis());
         pausedGateways.recordHeartbeat(heartbeat.node().id());
         if (heartbeat.gateway() != null) {
             renewStages(heartbeat.gateway());
@@ -121,6 +125,7 @@ public final class ClusterController {
                 // Workers retain checkpoints by the reported timestamp, so a replica must not truncate past it.
                 Math.min(truncationTimestamp, heartbeat.logTimestamp()),
                 available,
+                tolerance,
                 log.getReplicas().contains(heartbeat.node().address()),
                 collectLogTimestamps(topology, lastTimestamp),
                 log.getState().catalog().clusterVersion());
@@ -147,7 +152,8 @@ public final class ClusterController {
                 health.reports(),
                 log.getState().lastTimestamp(),
                 health.isAvailable(topology)
-                        && createPlacement(registerNodes(topology), health).isBalanced());
+                        && createPlacement(registerNodes(topology), health).isBalanced(),
+ FaultTolerance.assess(topology, health, log.getReplicas()));
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
@@ -190,6 +196,7 @@ public final class ClusterController {
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         hasBeenAvailable |= available;
+        tolerance = FaultTolerance.assess(state.topology(), health, logReplicas);
         Topology registered = registerNodes(state.topology());
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
         truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;
@@ -231,6 +238,7 @@ public final class ClusterController {
             plan = null;
             receipts.clear();
             pausedGateways.clearProbes();
+            stalls.clearProgress();
             renewalMillisByStageId.clear();
         }
         lastTickMillis = nowMillis;
@@ -359,7 +367,7 @@ public final class ClusterController {
                 nodeId,
                 new NodeReport(assignments.removeStaleStatuses(receipt.heartbeat()), nowMillis - receipt.millis())));
         return new NodeHealth(
-                reports, nowMillis - leadingSinceMillis, options.workerDownTimeout(), maxTruncationTimestamp);
+                reports, nowMillis - leadingSinceMillis, options.workerDownTimeout(), maxTruncationTimestamp, stalls.collectStalledWorkers());
     }
 
     private ClusterState getStateAsLeader() {

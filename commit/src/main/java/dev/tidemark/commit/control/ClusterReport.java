@@ -17,7 +17,8 @@ public record ClusterReport(
         List<NodeAddress> logReplicas,
         Map<Integer, NodeReport> nodes,
         long lastTimestamp,
-        boolean balanced) {
+        boolean balanced,
+ FaultTolerance tolerance) {
     /** The last heartbeat of a node and its age. */
     public record NodeReport(Heartbeat heartbeat, long ageMillis) {
         static final long LIVENESS_TIMEOUT_MILLIS = 2_000;

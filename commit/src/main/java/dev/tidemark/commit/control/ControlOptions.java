@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param initialWorkerCount the workers that must be up before the first placement is made
  * @param partitionCount the partitions of a new cluster, or 0 to derive them from the workers
- * @param workerDownTimeout how long a silent worker keeps its partitions and holds back log truncation
+ * @param workerDownTimeout how long a silent or stalled worker keeps its partitions and holds back log truncation
  */
 public record ControlOptions(
         int initialWorkerCount,

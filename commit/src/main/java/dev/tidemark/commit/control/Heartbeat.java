@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the node as it is configured, which registers it, or its added roles
  * @param topologyVersion the version of the topology that the node knows
- * @param workerTopologyVersion the version that its worker has stored, which may be one that the log has lost
+ * @param workerTopologyVersion the newest version that its worker knows, which may be one that the log has lost
+ * @param reconciledTopologyVersion the version that its worker has stored and acted on
  * @param logTimestamp the last timestamp that its log replica has applied, or 0 if it has none
  * @param supportedVersions the cluster versions of its release
  */
@@ -20,6 +21,7 @@ public record Heartbeat(
         Topology.Node node,
         long topologyVersion,
         long workerTopologyVersion,
+        long reconciledTopologyVersion,
         List<PartitionStatus> partitions,
         @Nullable GatewayStatus gateway,
         long logTimestamp,
@@ -31,10 +33,11 @@ public record Heartbeat(
             Topology.Node node,
             long topologyVersion,
             long workerTopologyVersion,
+            long reconciledTopologyVersion,
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
             long logTimestamp) {
-        this(node, topologyVersion, workerTopologyVersion, partitions, gateway, logTimestamp, VersionRange.SUPPORTED);
+        this(node, topologyVersion, workerTopologyVersion, reconciledTopologyVersion, partitions, gateway, logTimestamp, VersionRange.SUPPORTED);
     }
 
     public Optional<PartitionStatus> findPartition(int partition) {
@@ -44,8 +47,7 @@ public record Heartbeat(
     }
 
     Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
-        return new Heartbeat(
-                node, topologyVersion, workerTopologyVersion, newPartitions, gateway, logTimestamp, supportedVersions);
+        return new Heartbeat(node, topologyVersion, workerTopologyVersion, reconciledTopologyVersion, newPartitions, gateway, logTimestamp, supportedVersions);
     }
 
     /**
@@ -65,6 +67,7 @@ public record Heartbeat(
             @Nullable Topology topology,
             long truncationTimestamp,
             boolean available,
+            FaultTolerance tolerance,
             boolean isLogReplica,
             Map<Integer, Long> logTimestampsByNodeId,
             int clusterVersion) {}

@@ -5,6 +5,7 @@ import dev.tidemark.commit.format.Topology;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -15,16 +16,16 @@ import java.util.stream.IntStream;
  * @param maxTruncationTimestamp no log replica has been allowed to discard a later timestamp
  */
 record NodeHealth(
-        Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout, long maxTruncationTimestamp) {
+        Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout, long maxTruncationTimestamp, Set<Integer> stalledWorkers) {
     boolean isLive(int nodeId) {
         NodeReport report = reports.get(nodeId);
         return report != null && report.isLive();
     }
 
-    /** Returns whether the node has been silent for so long that the cluster stops waiting for it. */
+    /** Returns whether the node has been silent, or its worker has made no progress, for so long that the cluster stops waiting for it. */
     boolean isDown(int nodeId) {
         NodeReport report = reports.get(nodeId);
-        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis();
+        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis() || stalledWorkers.contains(nodeId);
     }
 
     boolean isServing(int nodeId, int partition) {

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param durableTimestamp the timestamp after which the replica needs the log if it restarts now; 0 until it has a
  *     complete checkpoint
  * @param topologyVersion the version of the topology that the worker had acted on, so that only a later one deletes the replica
+ * @param copiedBytes while it copies, how much it has received from other replicas since its start
  */
 public record PartitionStatus(
         int partition,
@@ -17,6 +18,7 @@ public record PartitionStatus(
         long appliedTimestamp,
         long durableTimestamp,
         long topologyVersion,
+        long copiedBytes,
         List<StaleCommit> staleCommits) {
     /** A replica that is further behind refuses reads. */
     public static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -32,7 +34,7 @@ public record PartitionStatus(
 
     public PartitionStatus(
             int partition, State state, long appliedTimestamp, long durableTimestamp, long topologyVersion) {
-        this(partition, state, appliedTimestamp, durableTimestamp, topologyVersion, List.of());
+        this(partition, state, appliedTimestamp, durableTimestamp, topologyVersion, 0, List.of());
     }
 
     public boolean isServing() {
@@ -43,7 +45,7 @@ public record PartitionStatus(
     public PartitionStatus adjustForLag(long lastTimestamp) {
         return isServing() && lastTimestamp - appliedTimestamp > MAX_LAG_MICROS
                 ? new PartitionStatus(
-                        partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion, staleCommits)
+                        partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion, copiedBytes, staleCommits)
                 : this;
     }
 }

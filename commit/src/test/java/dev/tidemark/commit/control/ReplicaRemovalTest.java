@@ -111,7 +111,7 @@ class ReplicaRemovalTest {
                 partition, PartitionStatus.State.CATCHING_UP, lastTimestamp, lastTimestamp, lostVersion);
         cluster.hasMajority = false;
         cluster.controller.acceptHeartbeat(
-                new Heartbeat(cluster.nodes.get(4).identity, 0, lostVersion, List.of(status), null, 0));
+                new Heartbeat(cluster.nodes.get(4).identity, 0, lostVersion, lostVersion, List.of(status), null, 0));
 
         cluster.controller.tick();
 
@@ -132,7 +132,7 @@ class ReplicaRemovalTest {
                 new PartitionStatus(partition, PartitionStatus.State.SERVING, lastTimestamp, lastTimestamp, version);
         cluster.hasMajority = false;
         cluster.controller.acceptHeartbeat(
-                new Heartbeat(cluster.nodes.get(4).identity, version, version, List.of(status), null, 0));
+                new Heartbeat(cluster.nodes.get(4).identity, version, version, version, List.of(status), null, 0));
 
         cluster.controller.tick();
 

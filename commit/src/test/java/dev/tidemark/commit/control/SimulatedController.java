@@ -29,7 +29,6 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     static final Duration DOWN_TIMEOUT = Duration.ofSeconds(20);
     static final Duration HISTORY_RETENTION = Duration.ofSeconds(5);
     static final Duration OUTCOME_RETENTION = Duration.ofSeconds(30);
-    private static final int COPY_STEP_COUNT = 5;
 
     final ClusterController controller;
     final Map<Integer, FakeNode> nodes = new TreeMap<>();
@@ -197,6 +196,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         Set<Long> stageIds = Set.of();
         long oldestReadTimestamp = Long.MAX_VALUE;
         long durableTimestamp;
+        int copyStepCount = 5;
         /** The steps for which a new replica serves with only a checkpoint of the log's first entry. */
         int checkpointDelaySteps;
         /** The steps that each heartbeat takes to arrive. */
@@ -224,11 +224,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         }
 
         private boolean hasCopied(int partition) {
-            return stepsByPartition.getOrDefault(partition, 0) > COPY_STEP_COUNT;
+            return stepsByPartition.getOrDefault(partition, 0) > copyStepCount;
         }
 
         private long getCheckpointTimestamp(int partition) {
-            return stepsByPartition.getOrDefault(partition, 0) > COPY_STEP_COUNT + checkpointDelaySteps
+            return stepsByPartition.getOrDefault(partition, 0) > copyStepCount + checkpointDelaySteps
                     ? durableTimestamp
                     : 1;
         }
@@ -262,11 +262,12 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                                     appliedTimestamp,
                                     getCheckpointTimestamp(partition),
                                     topologyVersion)
-                            : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion))
+                            : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion, stepsByPartition.get(partition), List.of()))
                     .toList();
             heartbeatsInFlight.add(new Heartbeat(
                     identity,
                     0,
+                    topologyVersion,
                     topologyVersion,
                     statuses,
                     hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null,

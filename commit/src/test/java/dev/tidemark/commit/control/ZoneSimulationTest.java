@@ -31,19 +31,23 @@ class ZoneSimulationTest {
     private ZoneInvariants invariants = new ZoneInvariants(cluster);
 
     @ParameterizedTest
-    @CsvSource({"abcabcabc, 3", "abcabcabc, 5", "abcaabbcc, 5", "abcab, 5", "abcde, 5", "abcaaa, 3", "abcdeabc, 5"})
-    void truncatesDuringAnOutageAndMovesCopiesBack(String zones, int logCount) {
+    @CsvSource({"abcabcabc, 3, 1", "abcabcabc, 5, 1", "abcacbbac, 5, 1", "abcab, 5, 1", "abcde, 5, 2", "abcaaa, 3, 1", "abcdeabc, 5, 2"})
+    void truncatesDuringAnOutageAndMovesCopiesBack(String zones, int logCount, int logZoneFailureCount) {
         startCluster(zones, logCount);
         invariants.checkConvergence();
+        FaultTolerance initialTolerance = cluster.controller.createReport().tolerance();
+        assertThat(initialTolerance).isEqualTo(new FaultTolerance(logZoneFailureCount, 2, List.of()));
         setRunning("b", false);
         cluster.runFor(OUTAGE_TIME);
         assertTruncating();
+        assertThat(cluster.controller.createReport().tolerance().getZoneFailureCount()).isEqualTo(logZoneFailureCount - 1);
         assertThat(cluster.getState().topology().replicas())
                 .allSatisfy(hosts -> assertThat(hosts).hasSize(3).allMatch(id -> cluster.nodes.get(id).running));
 
         setRunning("b", true);
         cluster.runFor(SETTLE_TIME);
         invariants.checkConvergence();
+        assertThat(cluster.controller.createReport().tolerance()).isEqualTo(initialTolerance);
     }
 
     @ParameterizedTest

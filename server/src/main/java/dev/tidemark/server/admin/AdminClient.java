@@ -37,6 +37,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the nodes of one cluster from an operator's process. */
 public final class AdminClient implements AutoCloseable {
@@ -89,6 +90,13 @@ public final class AdminClient implements AutoCloseable {
                         configs.get(index),
                         statuses.get(configs.get(index).address())))
                 .toList();
+    }
+
+    /** Returns the report of the leader among {@code nodes}, or null if there is none or it does not answer promptly. */
+    @Nullable
+    ClusterReport findReport(List<NodeSummary> nodes) {
+        List<NodeAddress> leaders = nodes.stream().filter(NodeSummary::logLeader).map(NodeSummary::getAddress).toList();
+        return queryNodes(leaders, ControlProtocol.GET_REPORT, Empty.INSTANCE).values().stream().findAny().orElse(null);
     }
 
     /** Waits for a leader for about as long as a failover takes. */

@@ -29,21 +29,22 @@ public final class ClusterCommand {
     private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(15);
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(30);
 
-    @Command(name = "status", description = "Show the state of each node.")
+    @Command(name = "status", description = "Show the state of each node, and how many zone failures the cluster survives.")
     void printStatus(@Mixin ClusterTarget target, @Option(names = "--json", description = "Print JSON.") boolean json)
             throws IOException {
-        List<NodeSummary> nodes;
+        ClusterStatus status;
         try (AdminClient client = target.connect()) {
-            nodes = target.describeNodes(client);
+            List<NodeSummary> nodes = target.describeNodes(client);
+            status = ClusterStatus.create(nodes, client.findReport(nodes));
         }
         if (json) {
             System.out.println(JsonMapper.builder()
                     .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
                     .enable(SerializationFeature.INDENT_OUTPUT)
                     .build()
-                    .writeValueAsString(Map.of("nodes", nodes)));
+                    .writeValueAsString(status));
         } else {
-            System.out.print(NodeSummary.formatTable(nodes));
+            System.out.print(status.formatText());
         }
     }
 

@@ -14,6 +14,7 @@ public record NodeSummary(
         int id,
         @Nullable Long pid,
         List<String> roles,
+        String zone,
         @JsonProperty("sql_port") @Nullable Integer sqlPort,
         @JsonProperty("data_dir") @Nullable String dataDirectory,
         @JsonProperty("log_leader") boolean logLeader,
@@ -30,6 +31,7 @@ public record NodeSummary(
                 node.id(),
                 pid,
                 NodeConfig.formatRoles(config.roles()),
+                config.toTopologyNode().getZone(),
                 config.hasRole(Topology.Role.GATEWAY) ? config.sqlPort() : null,
                 config.dataDirectory().toString(),
                 status != null && status.logLeader(),
@@ -52,6 +54,7 @@ public record NodeSummary(
                     node.id(),
                     null,
                     roles,
+                    node.getZone(),
                     null,
                     null,
                     false,
@@ -66,6 +69,7 @@ public record NodeSummary(
                 node.id(),
                 status.pid(),
                 roles,
+                node.getZone(),
                 node.roles().contains(Topology.Role.GATEWAY) ? status.sqlPort() : null,
                 status.dataDirectory(),
                 status.logLeader(),
@@ -82,7 +86,7 @@ public record NodeSummary(
     }
 
     static String formatTable(List<NodeSummary> nodes) {
-        TextTable table = new TextTable("ID", "STATE", "ROLES", "HOST", "SQL PORT", "PID", "DETAIL");
+        TextTable table = new TextTable("ID", "STATE", "ROLES", "HOST", "SQL PORT", "PID", "ZONE", "DETAIL");
         nodes.forEach(node -> table.addRow(
                 node.id,
                 node.state.getLabel(),
@@ -90,6 +94,7 @@ public record NodeSummary(
                 node.host,
                 node.sqlPort,
                 node.pid,
+                node.zone,
                 node.detail));
         return table.format() + formatStaleCommitWarning(nodes);
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.commit.control.ControlProtocol;
+import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
@@ -41,6 +42,7 @@ final class ControllerLink {
     private volatile List<NodeAddress> logReplicas;
     private volatile boolean isAccepted;
     private volatile boolean available;
+    private volatile FaultTolerance tolerance = FaultTolerance.NONE;
     private volatile boolean isLogReplica;
     private volatile long lastTimestamp;
     private volatile long lastResponseNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
@@ -89,6 +91,11 @@ final class ControllerLink {
         return lastTimestamp;
     }
 
+    /** Returns what the controller last answered, or no tolerance if it has stopped answering. */
+    FaultTolerance getTolerance() {
+        return System.nanoTime() - lastResponseNanos < CONTACT_TIMEOUT_NANOS ? tolerance : FaultTolerance.NONE;
+    }
+
     /** Returns why the cluster cannot serve SQL through this node, or null if it can. */
     @Nullable
     String findOutageReason() {
@@ -107,12 +114,13 @@ final class ControllerLink {
     /** Sends one heartbeat and waits for the answer, which is null if none arrives. Called by one thread. */
     Heartbeat.@Nullable Response sendHeartbeat(
             long workerTopologyVersion,
+            long reconciledTopologyVersion,
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
             long logTimestamp) {
         Topology.Node node = config.toTopologyNode();
         Heartbeat heartbeat =
-                new Heartbeat(node, topology.version(), workerTopologyVersion, partitions, gateway, logTimestamp);
+                new Heartbeat(node, topology.version(), workerTopologyVersion, reconciledTopologyVersion, partitions, gateway, logTimestamp);
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();
@@ -126,6 +134,7 @@ final class ControllerLink {
                 adoptTopology(response.topology());
             }
             available = response.available();
+            tolerance = response.tolerance();
             acceptedLogId = response.logId();
             // The controller refuses the heartbeat if the listed node has another address.
             if (topology.nodes().containsKey(config.id())) {

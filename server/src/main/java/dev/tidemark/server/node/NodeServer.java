@@ -153,6 +153,12 @@ final class NodeServer implements AutoCloseable {
         Gauge.builder("tidemark.node.serving", () -> getStatus().state() == State.SERVING ? 1 : 0)
                 .description("1 if /health answers 200, otherwise 0")
                 .register(registry);
+        Gauge.builder("tidemark.cluster.zone.failures.survived", () -> controller.getTolerance().getZoneFailureCount())
+                .description("How many further zones can fail while the log and every partition keep serving")
+                .register(registry);
+        Gauge.builder("tidemark.cluster.stalled.workers", () -> controller.getTolerance().stalledWorkers().size())
+                .description("The workers that count as down because they make no progress")
+                .register(registry);
         TimeGauge.builder("tidemark.worker.frontier.lag", () -> frontierLagMicros, TimeUnit.MICROSECONDS)
                 .description("How far the slowest partition replica of this node is behind the log")
                 .register(registry);
@@ -182,6 +188,7 @@ final class NodeServer implements AutoCloseable {
         GatewayRole running = gateway;
         Heartbeat.Response response = controller.sendHeartbeat(
                 worker == null ? 0 : worker.getTopologyVersion(),
+                worker == null ? 0 : worker.getReconciledVersion(),
                 listPartitionStatuses(),
                 running == null ? null : running.getStatus(),
                 log == null ? 0 : log.getState().lastTimestamp());
@@ -277,6 +284,7 @@ final class NodeServer implements AutoCloseable {
         return new NodeStatus(
                 config.id(),
                 config.roles(),
+                config.zone(),
                 ProcessHandle.current().pid(),
                 state,
                 detail,

@@ -7,17 +7,20 @@ import dev.tidemark.transport.Lane;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node says about itself. It needs no other node to answer.
  *
  * @param roles as configured
+ * @param zone null if it is not set
  * @param detail what the node is waiting for, or empty
  * @param staleCommitTables the existing tables in which a replica of this node has applied a stale commit
  */
 public record NodeStatus(
         int id,
         Set<Topology.Role> roles,
+        @Nullable String zone,
         long pid,
         State state,
         String detail,

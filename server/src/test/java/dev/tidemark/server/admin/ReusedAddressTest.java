@@ -3,6 +3,7 @@ package dev.tidemark.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.control.ClusterReport;
+import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.server.node.NodeStatus;
@@ -20,7 +21,7 @@ class ReusedAddressTest {
     @Test
     void drainedNodeDoesNotGetTheStatusOfItsSuccessor() {
         NodeStatus status =
-                new NodeStatus(5, SUCCESSOR.roles(), 1, NodeStatus.State.SERVING, "", false, 2, 3, "data", List.of());
+                new NodeStatus(5, SUCCESSOR.roles(), null, 1, NodeStatus.State.SERVING, "", false, 2, 3, "data", List.of());
 
         assertThat(NodeSummary.describeRemote(DRAINED, status).state()).isEqualTo(NodeStatus.State.REMOVED);
         assertThat(NodeSummary.describeRemote(SUCCESSOR, status).state()).isEqualTo(NodeStatus.State.SERVING);
@@ -29,7 +30,7 @@ class ReusedAddressTest {
     @Test
     void drainedNodeDoesNotGetTheVoteOfItsSuccessor() {
         Topology topology = new Topology(1, Map.of(4, DRAINED, 5, SUCCESSOR), List.of());
-        ClusterReport report = new ClusterReport(topology, List.of(ADDRESS), Map.of(), 0, true);
+        ClusterReport report = new ClusterReport(topology, List.of(ADDRESS), Map.of(), 0, true, FaultTolerance.NONE);
 
         assertThat(MembershipChange.isLogReplica(report, 4)).isFalse();
         assertThat(MembershipChange.isLogReplica(report, 5)).isTrue();

@@ -13,13 +13,14 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the checkpoint of one partition from a peer into a directory, on the calling thread. */
-record CheckpointDownload(Transport transport, int partition, Path directory, BooleanSupplier shouldStop) {
+record CheckpointDownload(Transport transport, int partition, Path directory, BooleanSupplier shouldStop, AtomicLong copiedBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long OPEN_TIMEOUT_MILLIS = 2_000;
     private static final long READ_TIMEOUT_MILLIS = 10_000;
@@ -87,6 +88,7 @@ record CheckpointDownload(Transport transport, int partition, Path directory, Bo
                         .join();
                 output.write(part.data().getArray());
                 offset += part.data().getLength();
+                copiedBytes.addAndGet(part.data().getLength());
             } while (offset < part.fileBytes());
         }
     }

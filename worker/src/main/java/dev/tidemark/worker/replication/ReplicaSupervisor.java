@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class ReplicaSupervisor {
 
     private final Thread thread;
     private final CompletableFuture<StopMode> stopRequest = new CompletableFuture<>();
+    private final AtomicLong copiedBytes = new AtomicLong();
     private volatile Phase phase = new Phase(PartitionStatus.State.CATCHING_UP, null, 0);
 
     /** What happens to the data of a replica when it stops. */
@@ -93,7 +95,7 @@ public final class ReplicaSupervisor {
         Phase current = phase;
         PartitionReplica replica = current.replica();
         if (replica == null) {
-            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0, topologyVersion);
+            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0, topologyVersion, copiedBytes.get(), List.of());
         }
         long durableTimestamp = replica.getDurableManifest().timestamp();
         return new PartitionStatus(
@@ -102,6 +104,7 @@ public final class ReplicaSupervisor {
                 replica.getAppliedTimestamp(),
                 durableTimestamp,
                 topologyVersion,
+                0,
                 replica.listStaleCommits());
     }
 
@@ -207,7 +210,7 @@ public final class ReplicaSupervisor {
 
     /** The local checkpoint stays until its replacement is complete. */
     private boolean copyCheckpoint(long afterTimestamp) throws IOException {
-        var download = new CheckpointDownload(context.transport(), partition, incomingDirectory, stopRequest::isDone);
+        var download = new CheckpointDownload(context.transport(), partition, incomingDirectory, stopRequest::isDone, copiedBytes);
         List<NodeAddress> peers = new ArrayList<>(context.peerLookup().apply(partition));
         Collections.shuffle(peers);
         for (NodeAddress peer : peers) {
