@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.VersionRange;
@@ -43,13 +44,14 @@ class VersionPolicyTest {
                         ? Map.of(1, ownReport)
                         : Map.of(1, ownReport, 2, createReport(other, maxVersion, ageMillis)),
                 0,
-                true);
+                true,
+                FaultTolerance.NONE);
 
         assertThat(VersionPolicy.computeTarget(OWN_VERSIONS, report)).isEqualTo(expectedVersion);
     }
 
     private static NodeReport createReport(Topology.Node node, int maxVersion, long ageMillis) {
         return new NodeReport(
-                new Heartbeat(node, 1, 1, List.of(), null, 0, new VersionRange(5, maxVersion)), ageMillis);
+                new Heartbeat(node, 1, 1, 0, List.of(), null, 0, new VersionRange(5, maxVersion)), ageMillis);
     }
 }

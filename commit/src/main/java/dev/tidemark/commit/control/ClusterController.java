@@ -153,7 +153,7 @@ public final class ClusterController {
                 log.getState().lastTimestamp(),
                 health.isAvailable(topology)
                         && createPlacement(registerNodes(topology), health).isBalanced(),
- FaultTolerance.assess(topology, health, log.getReplicas()));
+                FaultTolerance.assess(topology, health, log.getReplicas()));
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
@@ -367,7 +367,11 @@ public final class ClusterController {
                 nodeId,
                 new NodeReport(assignments.removeStaleStatuses(receipt.heartbeat()), nowMillis - receipt.millis())));
         return new NodeHealth(
-                reports, nowMillis - leadingSinceMillis, options.workerDownTimeout(), maxTruncationTimestamp, stalls.collectStalledWorkers());
+                reports,
+                nowMillis - leadingSinceMillis,
+                options.workerDownTimeout(),
+                maxTruncationTimestamp,
+                stalls.collectStalledWorkers());
     }
 
     private ClusterState getStateAsLeader() {

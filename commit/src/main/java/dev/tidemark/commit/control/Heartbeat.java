@@ -37,7 +37,15 @@ public record Heartbeat(
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
             long logTimestamp) {
-        this(node, topologyVersion, workerTopologyVersion, reconciledTopologyVersion, partitions, gateway, logTimestamp, VersionRange.SUPPORTED);
+        this(
+                node,
+                topologyVersion,
+                workerTopologyVersion,
+                reconciledTopologyVersion,
+                partitions,
+                gateway,
+                logTimestamp,
+                VersionRange.SUPPORTED);
     }
 
     public Optional<PartitionStatus> findPartition(int partition) {
@@ -47,7 +55,15 @@ public record Heartbeat(
     }
 
     Heartbeat withPartitions(List<PartitionStatus> newPartitions) {
-        return new Heartbeat(node, topologyVersion, workerTopologyVersion, reconciledTopologyVersion, newPartitions, gateway, logTimestamp, supportedVersions);
+        return new Heartbeat(
+                node,
+                topologyVersion,
+                workerTopologyVersion,
+                reconciledTopologyVersion,
+                newPartitions,
+                gateway,
+                logTimestamp,
+                supportedVersions);
     }
 
     /**

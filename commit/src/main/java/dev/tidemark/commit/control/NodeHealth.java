@@ -16,7 +16,11 @@ import java.util.stream.IntStream;
  * @param maxTruncationTimestamp no log replica has been allowed to discard a later timestamp
  */
 record NodeHealth(
-        Map<Integer, NodeReport> reports, long leadingMillis, Duration downTimeout, long maxTruncationTimestamp, Set<Integer> stalledWorkers) {
+        Map<Integer, NodeReport> reports,
+        long leadingMillis,
+        Duration downTimeout,
+        long maxTruncationTimestamp,
+        Set<Integer> stalledWorkers) {
     boolean isLive(int nodeId) {
         NodeReport report = reports.get(nodeId);
         return report != null && report.isLive();
@@ -25,7 +29,8 @@ record NodeHealth(
     /** Returns whether the node has been silent, or its worker has made no progress, for so long that the cluster stops waiting for it. */
     boolean isDown(int nodeId) {
         NodeReport report = reports.get(nodeId);
-        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis() || stalledWorkers.contains(nodeId);
+        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis()
+                || stalledWorkers.contains(nodeId);
     }
 
     boolean isServing(int nodeId, int partition) {

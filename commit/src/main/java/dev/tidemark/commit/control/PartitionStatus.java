@@ -45,7 +45,13 @@ public record PartitionStatus(
     public PartitionStatus adjustForLag(long lastTimestamp) {
         return isServing() && lastTimestamp - appliedTimestamp > MAX_LAG_MICROS
                 ? new PartitionStatus(
-                        partition, State.CATCHING_UP, appliedTimestamp, durableTimestamp, topologyVersion, copiedBytes, staleCommits)
+                        partition,
+                        State.CATCHING_UP,
+                        appliedTimestamp,
+                        durableTimestamp,
+                        topologyVersion,
+                        copiedBytes,
+                        staleCommits)
                 : this;
     }
 }

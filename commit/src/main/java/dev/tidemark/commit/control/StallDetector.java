@@ -47,7 +47,8 @@ final class StallDetector {
     }
 
     Set<Integer> collectStalledWorkers() {
-        return new TreeSet<>(Maps.filterValues(workers, WorkerProgress::isStalled).keySet());
+        return new TreeSet<>(
+                Maps.filterValues(workers, WorkerProgress::isStalled).keySet());
     }
 
     void recordHeartbeat(Heartbeat heartbeat, Topology topology, long nowMillis) {
@@ -79,7 +80,10 @@ final class StallDetector {
             replica.isStalled |= peers.stream().anyMatch(peer -> peer.hasOvertaken(replica, timeoutMillis));
         });
         if (!wasStalled && worker.isStalled()) {
-            LOGGER.warn("worker {} counts as down, because a replica has made no progress for {} ms", nodeId, timeoutMillis);
+            LOGGER.warn(
+                    "worker {} counts as down, because a replica has made no progress for {} ms",
+                    nodeId,
+                    timeoutMillis);
         } else if (wasStalled && !worker.isStalled()) {
             LOGGER.info("worker {} makes progress again", nodeId);
             worker.timeoutFactor = Math.min(MAX_TIMEOUT_FACTOR, 2 * worker.timeoutFactor);

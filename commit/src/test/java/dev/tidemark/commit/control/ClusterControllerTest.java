@@ -89,7 +89,8 @@ class ClusterControllerTest {
     void refusesANodeThatReusesAnId() {
         SimulatedController cluster = startCluster(3, 3);
         Topology.Node duplicate = new Topology.Node(2, new NodeAddress("other", 1), EnumSet.allOf(Role.class));
-        assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, 0, 0, List.of(), null, 0)))
+        assertThatThrownBy(
+                        () -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, 0, 0, List.of(), null, 0)))
                 .hasMessageContaining("id 2 belongs to the node at node:2");
     }
 

@@ -262,7 +262,14 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                                     appliedTimestamp,
                                     getCheckpointTimestamp(partition),
                                     topologyVersion)
-                            : new PartitionStatus(partition, PartitionStatus.State.COPYING, 0, 0, topologyVersion, stepsByPartition.get(partition), List.of()))
+                            : new PartitionStatus(
+                                    partition,
+                                    PartitionStatus.State.COPYING,
+                                    0,
+                                    0,
+                                    topologyVersion,
+                                    stepsByPartition.get(partition),
+                                    List.of()))
                     .toList();
             heartbeatsInFlight.add(new Heartbeat(
                     identity,

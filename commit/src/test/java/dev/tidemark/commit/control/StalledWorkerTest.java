@@ -15,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledWorkerTest {
-    private static final Duration STALL_TIMEOUT = SimulatedController.DOWN_TIMEOUT.plus(StallDetector.CHECKPOINT_ALLOWANCE);
+    private static final Duration STALL_TIMEOUT =
+            SimulatedController.DOWN_TIMEOUT.plus(StallDetector.CHECKPOINT_ALLOWANCE);
     private static final Duration SETTLE_TIME = ofSeconds(15);
 
     @ParameterizedTest
@@ -124,7 +125,8 @@ class StalledWorkerTest {
         Topology topology = cluster.getState().topology();
         cluster.runFor(STALL_TIMEOUT.multipliedBy(3));
         assertThat(cluster.getState().topology()).isEqualTo(topology);
-        assertThat(cluster.getState().lastTimestamp() - cluster.truncationTimestamp).isLessThan(1_000_000);
+        assertThat(cluster.getState().lastTimestamp() - cluster.truncationTimestamp)
+                .isLessThan(1_000_000);
     }
 
     private static void setDiskHung(FakeNode node, boolean isHung) {

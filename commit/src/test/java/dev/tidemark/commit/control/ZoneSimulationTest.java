@@ -31,7 +31,15 @@ class ZoneSimulationTest {
     private ZoneInvariants invariants = new ZoneInvariants(cluster);
 
     @ParameterizedTest
-    @CsvSource({"abcabcabc, 3, 1", "abcabcabc, 5, 1", "abcacbbac, 5, 1", "abcab, 5, 1", "abcde, 5, 2", "abcaaa, 3, 1", "abcdeabc, 5, 2"})
+    @CsvSource({
+        "abcabcabc, 3, 1",
+        "abcabcabc, 5, 1",
+        "abcacbbac, 5, 1",
+        "abcab, 5, 1",
+        "abcde, 5, 2",
+        "abcaaa, 3, 1",
+        "abcdeabc, 5, 2"
+    })
     void truncatesDuringAnOutageAndMovesCopiesBack(String zones, int logCount, int logZoneFailureCount) {
         startCluster(zones, logCount);
         invariants.checkConvergence();
@@ -40,7 +48,8 @@ class ZoneSimulationTest {
         setRunning("b", false);
         cluster.runFor(OUTAGE_TIME);
         assertTruncating();
-        assertThat(cluster.controller.createReport().tolerance().getZoneFailureCount()).isEqualTo(logZoneFailureCount - 1);
+        assertThat(cluster.controller.createReport().tolerance().getZoneFailureCount())
+                .isEqualTo(logZoneFailureCount - 1);
         assertThat(cluster.getState().topology().replicas())
                 .allSatisfy(hosts -> assertThat(hosts).hasSize(3).allMatch(id -> cluster.nodes.get(id).running));
 

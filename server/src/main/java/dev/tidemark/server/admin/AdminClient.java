@@ -95,8 +95,13 @@ public final class AdminClient implements AutoCloseable {
     /** Returns the report of the leader among {@code nodes}, or null if there is none or it does not answer promptly. */
     @Nullable
     ClusterReport findReport(List<NodeSummary> nodes) {
-        List<NodeAddress> leaders = nodes.stream().filter(NodeSummary::logLeader).map(NodeSummary::getAddress).toList();
-        return queryNodes(leaders, ControlProtocol.GET_REPORT, Empty.INSTANCE).values().stream().findAny().orElse(null);
+        List<NodeAddress> leaders = nodes.stream()
+                .filter(NodeSummary::logLeader)
+                .map(NodeSummary::getAddress)
+                .toList();
+        return queryNodes(leaders, ControlProtocol.GET_REPORT, Empty.INSTANCE).values().stream()
+                .findAny()
+                .orElse(null);
     }
 
     /** Waits for a leader for about as long as a failover takes. */

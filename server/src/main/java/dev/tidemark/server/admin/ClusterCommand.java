@@ -12,7 +12,6 @@ import dev.tidemark.transport.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +28,9 @@ public final class ClusterCommand {
     private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(15);
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(30);
 
-    @Command(name = "status", description = "Show the state of each node, and how many zone failures the cluster survives.")
+    @Command(
+            name = "status",
+            description = "Show the state of each node, and how many zone failures the cluster survives.")
     void printStatus(@Mixin ClusterTarget target, @Option(names = "--json", description = "Print JSON.") boolean json)
             throws IOException {
         ClusterStatus status;

@@ -40,7 +40,9 @@ record ClusterStatus(
                         checkLogZones(topology),
                         checkZoneSettings(topology),
                         tolerance.stalledWorkers().stream()
-                                .map("worker %d counts as down, because its checkpoints do not keep up; check its disk"::formatted))
+                                .map(
+                                        "worker %d counts as down, because its checkpoints do not keep up; check its disk"
+                                                ::formatted))
                 .flatMap(warnings -> warnings)
                 .toList();
     }
@@ -69,7 +71,8 @@ record ClusterStatus(
         List<Node> nodes = topology.nodes().values().stream()
                 .filter(node -> !node.roles().isEmpty())
                 .toList();
-        long hostCount = nodes.stream().map(node -> node.address().host()).distinct().count();
+        long hostCount =
+                nodes.stream().map(node -> node.address().host()).distinct().count();
         List<Integer> idsWithoutZone = nodes.stream()
                 .filter(node -> node.configuredZone() == null)
                 .map(Node::id)

@@ -69,7 +69,8 @@ public final class ClusterTarget extends LocalTarget {
                             new Topology.Node(
                                     entry.getValue().id(),
                                     entry.getKey(),
-                                    entry.getValue().roles(), entry.getValue().zone()),
+                                    entry.getValue().roles(),
+                                    entry.getValue().zone()),
                             entry.getValue()))
                     .sorted(Comparator.comparingInt(NodeSummary::id))
                     .toList();

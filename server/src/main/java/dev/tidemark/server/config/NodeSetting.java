@@ -26,7 +26,8 @@ public enum NodeSetting {
     INITIAL_WORKERS("3", "the number of workers that a new cluster waits for"),
     PARTITIONS("0", "the number of partitions of a new cluster, or 0 to derive it from initial-workers"),
     REPLICATION_FACTOR("3", "the number of replicas of each partition"),
-    WORKER_DOWN_SECONDS("60", "how long a worker may be down or make no progress before its partitions are copied to others"),
+    WORKER_DOWN_SECONDS(
+            "60", "how long a worker may be down or make no progress before its partitions are copied to others"),
     HISTORY_RETENTION_SECONDS("60", "how long past timestamps stay readable"),
     OUTCOME_RETENTION_SECONDS(
             "600", "for how much serving time timed request ids, session outcomes and result rows are kept"),

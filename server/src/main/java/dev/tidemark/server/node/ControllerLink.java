@@ -119,8 +119,14 @@ final class ControllerLink {
             @Nullable GatewayStatus gateway,
             long logTimestamp) {
         Topology.Node node = config.toTopologyNode();
-        Heartbeat heartbeat =
-                new Heartbeat(node, topology.version(), workerTopologyVersion, reconciledTopologyVersion, partitions, gateway, logTimestamp);
+        Heartbeat heartbeat = new Heartbeat(
+                node,
+                topology.version(),
+                workerTopologyVersion,
+                reconciledTopologyVersion,
+                partitions,
+                gateway,
+                logTimestamp);
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();

@@ -153,10 +153,14 @@ final class NodeServer implements AutoCloseable {
         Gauge.builder("tidemark.node.serving", () -> getStatus().state() == State.SERVING ? 1 : 0)
                 .description("1 if /health answers 200, otherwise 0")
                 .register(registry);
-        Gauge.builder("tidemark.cluster.zone.failures.survived", () -> controller.getTolerance().getZoneFailureCount())
+        Gauge.builder(
+                        "tidemark.cluster.zone.failures.survived",
+                        () -> controller.getTolerance().getZoneFailureCount())
                 .description("How many further zones can fail while the log and every partition keep serving")
                 .register(registry);
-        Gauge.builder("tidemark.cluster.stalled.workers", () -> controller.getTolerance().stalledWorkers().size())
+        Gauge.builder(
+                        "tidemark.cluster.stalled.workers",
+                        () -> controller.getTolerance().stalledWorkers().size())
                 .description("The workers that count as down because they make no progress")
                 .register(registry);
         TimeGauge.builder("tidemark.worker.frontier.lag", () -> frontierLagMicros, TimeUnit.MICROSECONDS)

@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the checkpoint of one partition from a peer into a directory, on the calling thread. */
-record CheckpointDownload(Transport transport, int partition, Path directory, BooleanSupplier shouldStop, AtomicLong copiedBytes) {
+record CheckpointDownload(
+        Transport transport, int partition, Path directory, BooleanSupplier shouldStop, AtomicLong copiedBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long OPEN_TIMEOUT_MILLIS = 2_000;
     private static final long READ_TIMEOUT_MILLIS = 10_000;

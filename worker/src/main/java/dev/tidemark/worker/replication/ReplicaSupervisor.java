@@ -95,7 +95,14 @@ public final class ReplicaSupervisor {
         Phase current = phase;
         PartitionReplica replica = current.replica();
         if (replica == null) {
-            return new PartitionStatus(partition, current.state(), current.copiedTimestamp(), 0, topologyVersion, copiedBytes.get(), List.of());
+            return new PartitionStatus(
+                    partition,
+                    current.state(),
+                    current.copiedTimestamp(),
+                    0,
+                    topologyVersion,
+                    copiedBytes.get(),
+                    List.of());
         }
         long durableTimestamp = replica.getDurableManifest().timestamp();
         return new PartitionStatus(
@@ -210,7 +217,8 @@ public final class ReplicaSupervisor {
 
     /** The local checkpoint stays until its replacement is complete. */
     private boolean copyCheckpoint(long afterTimestamp) throws IOException {
-        var download = new CheckpointDownload(context.transport(), partition, incomingDirectory, stopRequest::isDone, copiedBytes);
+        var download = new CheckpointDownload(
+                context.transport(), partition, incomingDirectory, stopRequest::isDone, copiedBytes);
         List<NodeAddress> peers = new ArrayList<>(context.peerLookup().apply(partition));
         Collections.shuffle(peers);
         for (NodeAddress peer : peers) {

@@ -22,6 +22,9 @@ public final class ClusterOptions {
     @Option(names = "--nodes", description = "Nodes of that cluster (default: ${DEFAULT-VALUE}).")
     public int nodeCount = 5;
 
+    @Option(names = "--zones", description = "Zones of that cluster (default: ${DEFAULT-VALUE}).")
+    public int zoneCount = 1;
+
     @Option(names = "--base-port", description = "First of 500 loopback ports for it (default: ${DEFAULT-VALUE}).")
     public int basePort = 16_000;
 
@@ -32,11 +35,12 @@ public final class ClusterOptions {
     public List<String> startArguments = new ArrayList<>();
 
     @Option(names = "--launcher", paramLabel = "FILE", description = "The tidemark script (default: ${DEFAULT-VALUE}).")
-    public Path launcher = Path.of(System.getProperty("tidemark.home", "."), "bin", "tidemark");
+    public Path launcher = ClusterCommands.DEFAULT_LAUNCHER;
 
     /** Creates the data directory. One that has contents is refused, because the command destroys data in it. */
     public void createDataDirectory() throws IOException {
         checkArgument(nodeCount > 0, "--nodes must be positive, but is %s", nodeCount);
+        checkArgument(zoneCount > 0, "--zones must be positive, but is %s", zoneCount);
         checkArgument(Files.isExecutable(launcher), "--launcher %s is not an executable file", launcher);
         dataDirectory = Files.createDirectories(dataDirectory).toRealPath();
         try (Stream<Path> entries = Files.list(dataDirectory)) {

@@ -1,7 +1,6 @@
 package dev.tidemark.workload.cluster;
 
 import com.google.common.collect.Lists;
-import dev.tidemark.workload.load.SnakeCaseJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,8 +14,6 @@ public final class TidemarkCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final Map<String, String> environment;
     private final ExitHook exitHook = new ExitHook(() -> runClusterCommand("stop"));
-
-    private record Status(List<ReportedNode> nodes) {}
 
     /** Starts nothing yet. Every command, and so every node, gets the variables in {@code environment}. */
     public TidemarkCluster(ClusterOptions options, Map<String, String> environment) {
@@ -33,6 +30,9 @@ public final class TidemarkCluster implements AutoCloseable {
     public void createCluster(List<String> extraArguments) throws IOException {
         List<String> arguments =
                 Lists.newArrayList("start", "--nodes=" + options.nodeCount, "--base-port=" + options.basePort);
+        if (options.zoneCount > 1) {
+            arguments.add("--zones=" + options.zoneCount);
+        }
         arguments.addAll(options.startArguments);
         arguments.addAll(extraArguments);
         runClusterCommand(arguments.toArray(String[]::new));
@@ -40,10 +40,7 @@ public final class TidemarkCluster implements AutoCloseable {
 
     /** Runs {@code tidemark cluster ARGUMENTS} on this cluster and returns its output. */
     public String runClusterCommand(String... arguments) throws IOException {
-        List<String> command = Lists.newArrayList(options.launcher.toString(), "cluster");
-        command.addAll(List.of(arguments));
-        command.add("--data-dir=" + getDirectory());
-        return Subprocess.runCommand(command, environment);
+        return getCommands().runCommand(arguments);
     }
 
     /** Drains the node {@code nodeId} as a remote operator would, which leaves its process and its configuration. */
@@ -56,9 +53,7 @@ public final class TidemarkCluster implements AutoCloseable {
 
     /** Returns the current members. */
     public List<ReportedNode> readNodes() throws IOException {
-        return SnakeCaseJson.MAPPER.readValue(runClusterCommand("status", "--json"), Status.class).nodes().stream()
-                .filter(node -> !node.hasState("removed"))
-                .toList();
+        return getCommands().readNodes();
     }
 
     /** Returns a URL that lists every gateway. */
@@ -77,5 +72,9 @@ public final class TidemarkCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         exitHook.close();
+    }
+
+    private ClusterCommands getCommands() {
+        return new ClusterCommands(options.launcher, getDirectory(), environment);
     }
 }

@@ -51,11 +51,20 @@ public enum FaultKind {
     /** SIGKILL of a majority of the log replicas, for longer than the retentions. */
     LONG_LOG_OUTAGE,
     /** SIGKILL of every worker, for longer than the retentions. */
-    LONG_WORKER_OUTAGE;
+    LONG_WORKER_OUTAGE,
+    /** SIGKILL of every node of one zone. */
+    KILL_ZONE,
+    /** SIGKILL of every node of one zone, for longer than the retentions. */
+    LONG_ZONE_OUTAGE;
+
+    /** The kinds that need at least {@link #MIN_ZONE_COUNT} zones. */
+    public static final Set<FaultKind> ZONE_KINDS = Sets.immutableEnumSet(KILL_ZONE, LONG_ZONE_OUTAGE);
+
+    public static final int MIN_ZONE_COUNT = 3;
 
     /** The kinds that outlast the retentions of outcomes and of history. */
     public static final Set<FaultKind> LONG_KINDS =
-            Sets.immutableEnumSet(LONG_PAUSE, LONG_PARTITION, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE);
+            Sets.immutableEnumSet(LONG_PAUSE, LONG_PARTITION, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE, LONG_ZONE_OUTAGE);
 
     static final Set<FaultKind> NETWORK_KINDS =
             Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION);
@@ -72,7 +81,9 @@ public enum FaultKind {
             CORRUPT_DISK,
             FAILED_DISK,
             LONG_LOG_OUTAGE,
-            LONG_WORKER_OUTAGE);
+            LONG_WORKER_OUTAGE,
+            KILL_ZONE,
+            LONG_ZONE_OUTAGE);
 
     /**
      * The kinds that an {@link #OVERLAP} combines, at most one of each group: the loss of two disks exceeds what three

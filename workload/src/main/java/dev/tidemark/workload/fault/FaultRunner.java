@@ -212,6 +212,7 @@ public final class FaultRunner {
             }
             case LONG_WORKER_OUTAGE ->
                 candidates.stream().filter(node -> node.hasRole("worker")).toList();
+            case KILL_ZONE, LONG_ZONE_OUTAGE -> candidates.getFirst().listZoneMembers(nodes);
             case LONG_PAUSE, LONG_PARTITION ->
                 candidates.stream()
                         .filter(node -> node.hasRole("gateway"))

@@ -61,6 +61,11 @@ public final class FaultyCluster implements AutoCloseable {
                         || getOverlapGroups(kinds).size() > 1,
                 "the fault overlap needs other kinds to combine, such as kill or pause, but --faults is %s",
                 kinds);
+        checkArgument(
+                Collections.disjoint(kinds, FaultKind.ZONE_KINDS) || options.zoneCount >= FaultKind.MIN_ZONE_COUNT,
+                "zone faults need at least %s zones, but --zones is %s",
+                FaultKind.MIN_ZONE_COUNT,
+                options.zoneCount);
         options.createDataDirectory();
         this.options = options;
         this.kinds = kinds;
@@ -164,7 +169,8 @@ public final class FaultyCluster implements AutoCloseable {
                 dataDirectory,
                 node.id());
         return switch (kind) {
-            case KILL, KILL_MINORITY, KILL_ALL, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE -> killNodes(targets, () -> {});
+            case KILL, KILL_MINORITY, KILL_ALL, LONG_LOG_OUTAGE, LONG_WORKER_OUTAGE, KILL_ZONE, LONG_ZONE_OUTAGE ->
+                killNodes(targets, () -> {});
             case EMPTY_DISK -> killNodes(targets, () -> DiskFaults.emptyDirectory(dataDirectory));
             case CORRUPT_DISK ->
                 killNodes(
@@ -233,7 +239,7 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     /** Sends SIGKILL to the nodes, waits until they have exited, and returns {@code repair}. */
-    private static Repair killNodes(List<ReportedNode> nodes, Repair repair) {
+    static Repair killNodes(List<ReportedNode> nodes, Repair repair) {
         List<ProcessHandle> processes = nodes.stream()
                 .map(ReportedNode::pid)
                 .filter(Objects::nonNull)

@@ -6,6 +6,7 @@ import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.fault.ZoneOutage;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CommonOptions;
@@ -24,6 +25,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -44,6 +47,10 @@ public final class RunFreightCommand implements Callable<Integer> {
     @Mixin
     RunOptions options = new RunOptions();
 
+    @ArgGroup(exclusive = false)
+    @Nullable
+    ZoneOutage zoneOutage;
+
     private final Violations violations = new Violations();
     private final LatencyRecorder recorder = new LatencyRecorder();
 
@@ -58,7 +65,11 @@ public final class RunFreightCommand implements Callable<Integer> {
 
     /** Runs the workload once. */
     public FreightReport runWorkload() throws SQLException, IOException {
-        return runWorkload(() -> {});
+        return runWorkload(
+                zoneOutage == null
+                        ? () -> {}
+                        : zoneOutage.prepareOutage(
+                                Duration.ofSeconds(options.durationSeconds).dividedBy(4)));
     }
 
     /** Runs the workload once, and {@code action} in its steady phase, which lasts at least until that returns. */

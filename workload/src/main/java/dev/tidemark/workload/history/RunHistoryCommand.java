@@ -62,7 +62,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KINDS",
             description =
-                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage.")
+                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, failed_disk, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage, and with --zones kill_zone, long_zone_outage.")
     @Nullable
     String faultNames;
 
@@ -148,7 +148,11 @@ public final class RunHistoryCommand implements Callable<Integer> {
                     .printReport(System.out, common.json);
         }
         ClusterOptions clusterOptions = requireNonNull(target.cluster);
-        Set<FaultKind> kinds = FaultKind.parseKinds(Objects.requireNonNullElse(faultNames, "all"));
+        String names = Objects.requireNonNullElse(faultNames, "all");
+        Set<FaultKind> kinds = FaultKind.parseKinds(names);
+        if (names.equals("all") && clusterOptions.zoneCount < FaultKind.MIN_ZONE_COUNT) {
+            kinds.removeAll(FaultKind.ZONE_KINDS);
+        }
         HistoryOptions options = HistoryOptions.ofDefaultRetentions(features);
         boolean hasLongFaults = !Collections.disjoint(kinds, FaultKind.LONG_KINDS);
         if (hasLongFaults || retentionSeconds != null) {
