@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.core.codec.Tags;
+import dev.tidemark.transport.Endpoint;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -23,20 +29,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares the declarations of stored types with {@code stored-format.txt}, which describes them as they were released.
+ * Compares the declarations of stored types and messages with {@code stored-format.txt}, which describes them as they were released.
  * Types may be renamed, and may gain subtypes, constants and trailing components. To pin those additions for a release,
  * replace the resource with {@code target/stored-format.txt}, which this test writes.
  */
 class StoredFormatTest {
-    /** The current class of each type that is encoded at the top level of a file, a log record or a stored row. */
+    /** The current class of each type that is encoded at the top level of a file, a log record, a stored row or opaque bytes in a message. */
     private static final Map<String, String> ROOT_CLASSES = Map.ofEntries(
             Map.entry("backup-record", "server.backup.BackupRecord"),
+            Map.entry("bytes-carried-read", "commit.change.CarriedRead"),
+            Map.entry("bytes-leadership", "log.Leadership"),
+            Map.entry("bytes-page-token", "worker.read.PageToken"),
+            Map.entry("bytes-program", "commit.protocol.Program"),
+            Map.entry("bytes-statement-plan", "sql.plan.StatementPlan"),
+            Map.entry("bytes-write-footprint", "commit.change.WriteFootprint"),
             Map.entry("cluster-state", "commit.cluster.ClusterState"),
             Map.entry("control-record", "commit.format.ControlRecord"),
             Map.entry("error-row", "core.SqlError"),
@@ -44,12 +57,16 @@ class StoredFormatTest {
             Map.entry("log-membership", "log.store.Membership"),
             Map.entry("log-replica-state", "log.store.ReplicaStateFile$Slot"),
             Map.entry("log-snapshot", "log.store.LogSnapshot"),
+            Map.entry("outcome-signature", "commit.outcome.OutcomeSignature"),
             Map.entry("partition-manifest", "worker.partition.Manifest"),
             Map.entry("partition-record", "commit.format.PartitionRecord"),
             Map.entry("run-summary", "worker.store.Run$Summary"),
             Map.entry("single-outcome", "commit.outcome.OutcomeRow$SingleOutcome"),
             Map.entry("statement-output", "commit.change.StatementOutput"),
             Map.entry("topology", "commit.format.Topology"));
+
+    private static final String CALL_PREFIX = "call-";
+    private static final Map<String, Class<?>> ROOTS = collectRoots();
 
     private final Map<String, Map<String, String>> releasedMembers = new HashMap<>();
     private final Set<Map.Entry<String, Class<?>>> comparedPairs = new HashSet<>();
@@ -59,18 +76,19 @@ class StoredFormatTest {
         Files.writeString(Path.of("target", "stored-format.txt"), describeCurrentFormat());
         readReleasedFormat();
         for (Map.Entry<String, String> root : releasedMembers.get("roots").entrySet()) {
-            compareType(root.getValue(), loadRootClass(root.getKey()), root.getKey());
+            assertThat(ROOTS).containsKey(root.getKey());
+            compareType(root.getValue(), ROOTS.get(root.getKey()), root.getKey());
         }
         assertThat(comparedPairs.stream().map(Map.Entry::getKey).distinct()).hasSize(releasedMembers.size() - 1);
     }
 
     @Test
-    void storedSubtypesHaveExplicitTags() throws Exception {
-        assertThat(listStoredTypes().stream()
+    void encodedSubtypesHaveExplicitTags() throws Exception {
+        assertThat(listEncodedTypes().stream()
                         .filter(type -> type.isInterface() && type.isSealed())
                         .flatMap(type -> Tags.getSubtypesByTag(type).values().stream())
                         .filter(subtype -> !subtype.isAnnotationPresent(Tag.class)))
-                .as("stored subtypes without @Tag")
+                .as("subtypes without @Tag")
                 .isEmpty();
     }
 
@@ -135,14 +153,18 @@ class StoredFormatTest {
                     .isIn(index, -1);
             compareType(member.getValue(), components[index++].getGenericType(), location);
         }
+        // A format without calls is that of a release whose nodes cannot run beside later ones.
+        if (releasedMembers.get("roots").keySet().stream().anyMatch(root -> root.startsWith(CALL_PREFIX))) {
+            assertThat(Arrays.copyOfRange(components, index, components.length))
+                    .as("appended components of %s", name)
+                    .allMatch(component -> component.isAnnotationPresent(Since.class), "have @Since");
+        }
     }
 
-    private static String describeCurrentFormat() throws ClassNotFoundException {
+    private static String describeCurrentFormat() {
         List<String> lines = new ArrayList<>(List.of("roots"));
-        for (String root : new TreeSet<>(ROOT_CLASSES.keySet())) {
-            lines.add("  " + root + " " + formatClass(loadRootClass(root)));
-        }
-        for (Class<?> type : listStoredTypes()) {
+        ROOTS.forEach((root, type) -> lines.add("  " + root + " " + formatClass(type)));
+        for (Class<?> type : listEncodedTypes()) {
             lines.add(formatClass(type));
             describeMembers(type).forEach((key, value) -> lines.add("  " + key + " " + value));
         }
@@ -169,11 +191,9 @@ class StoredFormatTest {
         return members;
     }
 
-    private static Set<Class<?>> listStoredTypes() throws ClassNotFoundException {
+    private static Set<Class<?>> listEncodedTypes() {
         Set<Class<?>> types = new TreeSet<>(Comparator.comparing(Class::getName));
-        for (String root : ROOT_CLASSES.keySet()) {
-            addReachableTypes(loadRootClass(root), types);
-        }
+        ROOTS.values().forEach(root -> addReachableTypes(root, types));
         return types;
     }
 
@@ -215,7 +235,32 @@ class StoredFormatTest {
                 : kind + ":" + type.getName().replace("dev.tidemark.", "");
     }
 
-    private static Class<?> loadRootClass(String root) throws ClassNotFoundException {
-        return Class.forName("dev.tidemark." + ROOT_CLASSES.get(root));
+    /** Returns the {@link #ROOT_CLASSES}, and the request and the response of each endpoint that is a constant. */
+    private static Map<String, Class<?>> collectRoots() {
+        Map<String, Class<?>> roots = new TreeMap<>();
+        try {
+            for (Map.Entry<String, String> root : ROOT_CLASSES.entrySet()) {
+                roots.put(root.getKey(), Class.forName("dev.tidemark." + root.getValue()));
+            }
+            for (JavaClass owner : ProductClasses.CLASSES) {
+                for (JavaField declaration : owner.getFields()) {
+                    if (declaration.getRawType().isEquivalentTo(Endpoint.class)
+                            && declaration.getModifiers().contains(JavaModifier.STATIC)) {
+                        addMessageRoots(declaration.reflect(), roots);
+                    }
+                }
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot load the encoded types", e);
+        }
+        return roots;
+    }
+
+    private static void addMessageRoots(Field constant, Map<String, Class<?>> roots) throws IllegalAccessException {
+        constant.setAccessible(true);
+        String name = CALL_PREFIX + ((Endpoint<?, ?>) constant.get(null)).name();
+        Type[] messageTypes = ((ParameterizedType) constant.getGenericType()).getActualTypeArguments();
+        roots.put(name + "-request", (Class<?>) messageTypes[0]);
+        roots.put(name + "-response", (Class<?>) messageTypes[1]);
     }
 }

@@ -1,8 +1,9 @@
 package dev.tidemark.sql.catalog;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaReferences null if release 0.2.0 or earlier stored it
  * @param plannerVersion the {@link #PLANNER_VERSION} of the release that planned it, which is 0 up to release 0.3.0
  * @param planningError why an upgrade could not plan it again, or null. Such a view has no storage, and its plan only has its types.
+ * @param creation null if release 0.4.0 or earlier created it
  */
 public record ViewDefinition(
         int id,
@@ -38,7 +40,8 @@ public record ViewDefinition(
         @Nullable Map<Integer, Set<Integer>> namedColumns,
         @Nullable SchemaReferences schemaReferences,
         int plannerVersion,
-        @Nullable String planningError) {
+        @Nullable String planningError,
+        @Since(ClusterVersion.V0_5) @Nullable ViewCreation creation) {
     /** A release increases this if earlier ones may have stored wrong plans or rows, so that its upgrade replaces them. */
     public static final int PLANNER_VERSION = 1;
 
@@ -65,19 +68,17 @@ public record ViewDefinition(
                 null,
                 null,
                 PLANNER_VERSION,
+                null,
                 null);
     }
 
-    /** Returns whether it awaits the upgrade, before which neither its plan nor its storage may be used. */
+    /** Returns whether the next raise of the cluster version replaces its plan and its storage. */
     public boolean isOutdated() {
         return plannerVersion < PLANNER_VERSION;
     }
 
     /** Throws unless a statement may use {@link #plan}. */
     public void checkReadable() {
-        if (isOutdated()) {
-            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "view \"" + name + "\" is still being upgraded");
-        }
         if (planningError != null) {
             throw SqlError.of(
                             SqlState.FEATURE_NOT_SUPPORTED,
@@ -120,6 +121,15 @@ public record ViewDefinition(
 
     /** Returns this view with the current planner version, and with {@code message} as its planning error. */
     public ViewDefinition markUpgraded(@Nullable String message) {
+        return copyWithState(PLANNER_VERSION, message, creation);
+    }
+
+    public ViewDefinition withCreation(ViewCreation newCreation) {
+        return copyWithState(plannerVersion, planningError, newCreation);
+    }
+
+    private ViewDefinition copyWithState(
+            int newVersion, @Nullable String newError, @Nullable ViewCreation newCreation) {
         return new ViewDefinition(
                 id,
                 name,
@@ -133,8 +143,9 @@ public record ViewDefinition(
                 resultTable,
                 namedColumns,
                 schemaReferences,
-                PLANNER_VERSION,
-                message);
+                newVersion,
+                newError,
+                newCreation);
     }
 
     private ViewDefinition copyWith(
@@ -159,6 +170,7 @@ public record ViewDefinition(
                 columns,
                 references,
                 plannerVersion,
-                planningError);
+                planningError,
+                creation);
     }
 }

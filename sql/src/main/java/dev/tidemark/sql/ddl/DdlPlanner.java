@@ -61,7 +61,12 @@ public final class DdlPlanner {
         return switch (definition) {
             case Definition.CreateTable create -> planStep((editor, context) -> createTable(editor, context, create));
             case Definition.CreateView create ->
-                planStep((editor, context) -> ViewEditor.createView(editor, context, create));
+                new DdlPlan(
+                        List.of((catalog, execution) -> createStep(
+                                        (editor, context) -> ViewEditor.createView(editor, context, create, execution))
+                                .apply(catalog, execution)),
+                        Map.of(),
+                        false);
             case Definition.Drop drop ->
                 planStep((editor, context) -> new ObjectDropper(editor, new Binder(context)).dropObjects(drop));
             case Definition.CreateTableAs create ->

@@ -10,9 +10,14 @@ import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.ViewCreation;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +27,8 @@ import java.util.TreeSet;
 public final class ViewEditor {
     private ViewEditor() {}
 
-    static void createView(CatalogEditor editor, BindContext context, Definition.CreateView create) {
+    static void createView(
+            CatalogEditor editor, BindContext context, Definition.CreateView create, StatementContext execution) {
         ViewDefinition replaced = create.orReplace() && !create.materialized()
                 ? RelationNames.findView(context.getCatalog(), create.name())
                 : null;
@@ -48,7 +54,16 @@ public final class ViewEditor {
         if (replaced != null) {
             checkReplacement(editor, replaced, view);
         }
-        editor.getViews().put(id, view);
+        // A plain view fixes only its literals, and reads other settings from the session of its reader.
+        StatementContext usedContext = execution.retainSettings(
+                view.materialized()
+                        ? Plans.collectSettings(view.plan())
+                        : Expressions.collectSettings(Intrinsics.TIME_ZONE));
+        editor.getViews()
+                .put(
+                        id,
+                        view.withCreation(
+                                ViewCreation.capture(context.getCatalog(), view.dependencyIds(), usedContext)));
     }
 
     /** Returns the view over {@code query}, which was bound in {@code context}, without its storage. */

@@ -2,10 +2,12 @@ package dev.tidemark.systemtests.operations;
 
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The unpacked files of one node of an earlier release: {@code data}, and optionally {@code backup}. */
@@ -19,6 +21,12 @@ record ReleaseArchive(Path directory) {
 
     Path getBackup() {
         return directory.resolve("backup");
+    }
+
+    /** Returns the checkpoint of partition 0. */
+    Manifest readManifest() throws IOException {
+        return Objects.requireNonNull(
+                Manifest.getFile(directory.resolve("data/worker/partition-0")).read());
     }
 
     List<String> listSettings() {

@@ -8,21 +8,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -56,6 +62,44 @@ class ReleaseCompatibilityTest {
                 SampleDatabase.verifyOutcomes(connection);
             }
         }
+    }
+
+    /** A keyspace that is built again is complete only since a later timestamp, and rebuilt view storage has new ids. */
+    @ParameterizedTest
+    @CsvSource({"0.3.0, false", "0.4.0, true"})
+    void keepsIndexesAndViewsSinceRelease4(String release, boolean isKept) throws Exception {
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve(release + ".tar.gz"));
+        Manifest before = files.readManifest();
+        try (TestCluster cluster = files.startCluster()) {
+            waitUntilDurable(cluster);
+        }
+        Manifest after = files.readManifest();
+
+        assertThat(after.catalog().clusterVersion()).isEqualTo(VersionRange.SUPPORTED.max());
+        assertThat(after.catalog().tables().equals(before.catalog().tables())).isEqualTo(isKept);
+        assertThat(after.catalog().views().equals(before.catalog().views())).isEqualTo(isKept);
+        assertThat(listIndexStarts(after).equals(listIndexStarts(before))).isEqualTo(isKept);
+    }
+
+    /** Returns since when each index and local accumulation of a user's table is complete, by id. */
+    private static Map<Integer, Long> listIndexStarts(Manifest manifest) {
+        return manifest.catalog().tables().values().stream()
+                .filter(table -> table.kind() == TableKind.BASE)
+                .flatMap(table -> Stream.concat(
+                        table.indexes().stream().map(TableDefinition.Index::id),
+                        table.accumulations().stream().map(TableDefinition.LocalAccumulation::id)))
+                .filter(manifest.keyspaces()::containsKey)
+                .collect(Collectors.toMap(
+                        id -> id, id -> manifest.keyspaces().get(id).completeSince()));
+    }
+
+    private static void waitUntilDurable(TestCluster cluster) {
+        long timestamp = cluster.getReport().lastTimestamp();
+        TestCluster.waitUntil(
+                "the worker has stored all rows",
+                () -> cluster.getReport().nodes().get(1).heartbeat().partitions().stream()
+                        .allMatch(partition -> partition.durableTimestamp() >= timestamp));
     }
 
     /** A wrong retraction has deleted row 0 of {@code documents}, and a stage of {@code imports} has a diff of -2. */
@@ -188,11 +232,7 @@ class ReleaseCompatibilityTest {
                 Connection connection = cluster.connect()) {
             SampleDatabase.create(connection);
             BackupTest.runBackupCommand("create", files.getBackup(), cluster).getSuccessfulOutput();
-            long timestamp = cluster.getReport().lastTimestamp();
-            TestCluster.waitUntil(
-                    "the worker has stored all rows",
-                    () -> cluster.getReport().nodes().get(1).heartbeat().partitions().stream()
-                            .allMatch(partition -> partition.durableTimestamp() >= timestamp));
+            waitUntilDurable(cluster);
         }
         files.packFiles(System.getProperty("tidemark.release"));
     }

@@ -426,7 +426,7 @@ final class ViewReplanner {
         BindContext context = new BindContext(names.createCatalog(proposal), systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
                 context,
-                selectColumns(new Binder(context).bindQuery(query)),
+                selectColumns(stored, new Binder(context).bindQuery(query)),
                 stored.id(),
                 stored.name(),
                 stored.materialized(),
@@ -525,7 +525,7 @@ final class ViewReplanner {
     }
 
     /** A {@code *} over a system relation may stand for more columns in this release. */
-    private BoundQuery selectColumns(BoundQuery bound) {
+    static BoundQuery selectColumns(ViewDefinition stored, BoundQuery bound) {
         List<String> names = stored.columnNames();
         if (bound.names().size() == names.size()) {
             return new BoundQuery(bound.relation(), names, bound.outputs(), bound.order(), bound.origins());

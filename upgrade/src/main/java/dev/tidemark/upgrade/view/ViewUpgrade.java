@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ViewCreation;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
@@ -21,8 +22,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Upgrades the {@linkplain ViewDefinition#isOutdated outdated} views of a catalog. Only its stored plan says for certain what a view
- * means, so it keeps that plan unless {@link PlannerFixes} may affect it, or a view that it reads has changed. A materialized view
+ * Upgrades the {@linkplain ViewDefinition#isOutdated outdated} views of a catalog. A view with a {@link ViewCreation} is planned again. Of an older one, only the stored plan says for
+ * certain what it means, so it keeps that plan unless {@link PlannerFixes} may affect it, or a view that it reads has changed. A materialized view
  * gets storage with new ids, which is built like that of a new view, so no stored row of it is read again.
  */
 public final class ViewUpgrade {
@@ -76,6 +77,12 @@ public final class ViewUpgrade {
 
     private ViewDefinition planView(ViewDefinition outdated) {
         try {
+            if (outdated.creation() instanceof ViewCreation creation) {
+                changedViewIds.add(outdated.id());
+                return restoreIndexes(
+                        outdated,
+                        ViewRebinder.rebindView(outdated, creation, buildCatalog(), systemCatalog, () -> nextId++));
+            }
             ViewDefinition stored = outdated.withQueryText(StatementParser.castNegatedLiterals(outdated.queryText()));
             boolean readsChangedView = !Collections.disjoint(stored.dependencyIds(), changedViewIds);
             if (!readsChangedView && !PlannerFixes.mayAffectView(stored)) {
@@ -87,10 +94,7 @@ public final class ViewUpgrade {
                 changedViewIds.add(stored.id());
             }
             nextId = replanned.nextId();
-            ViewDefinition view = replanned.view();
-            return view.withIndexes(stored.indexes().stream()
-                    .filter(index -> MaterializedViews.canStoreIndex(view, index))
-                    .toList());
+            return restoreIndexes(stored, replanned.view());
         } catch (SqlException e) {
             e.throwIfAbort();
             return outdated.withPlanningError(e.getError().message());
@@ -98,6 +102,12 @@ public final class ViewUpgrade {
             // One view must not keep all others from being read.
             return outdated.withPlanningError(e.toString());
         }
+    }
+
+    private static ViewDefinition restoreIndexes(ViewDefinition stored, ViewDefinition view) {
+        return view.withIndexes(stored.indexes().stream()
+                .filter(index -> MaterializedViews.canStoreIndex(view, index))
+                .toList());
     }
 
     /** Returns the ids of the fragments of {@code view}, in the order in which its plan reads them. */

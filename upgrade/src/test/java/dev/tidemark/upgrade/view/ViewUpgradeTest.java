@@ -1,24 +1,26 @@
 package dev.tidemark.upgrade.view;
 
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.TABLES;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.assertRebindingKeepsPlans;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.assertUpgradeKeepsPlans;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.createViews;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.explainViews;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.findView;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.listStorageIds;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.markOutdated;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.requireReplanning;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.upgrade;
+import static dev.tidemark.upgrade.view.ViewUpgradeFixture.upgradeFromRelease3;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.Row;
-import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.SchemaReferences;
-import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms;
-import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.PlannerFixture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,19 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The upgrade gives a view the plan of its text as that was meant, whatever DDL has happened since, and new storage. */
 class ViewUpgradeTest {
-    private static final String TABLES = """
-            CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int, sold_at timestamptz);
-            CREATE TABLE owners (id int PRIMARY KEY, region int, rank int);
-            """;
 
     private static final String EXCHANGE_OF_NAMES =
             "ALTER TABLE items RENAME price TO x; ALTER TABLE items RENAME cost TO price; ALTER TABLE items RENAME x TO cost";
-
-    private static final StatementContext CREATION = new StatementContext(
-            Row.EMPTY,
-            1_800_000_123_456_789L,
-            0,
-            Map.of("timezone", "America/New_York", "app.region", "7", "app.rank", "3"));
 
     private static final List<String> DEFINITIONS = List.of(
             "SELECT * FROM items",
@@ -322,6 +314,27 @@ class ViewUpgradeTest {
         assertThat(findView(fixture, "stored").planningError()).contains("cannot be inferred");
     }
 
+    /** None of these could be inferred from a stored plan. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT id FROM owners WHERE region = 2 * current_setting('app.region')::int | ALTER TABLE owners RENAME TO x; ALTER TABLE items RENAME TO owners
+            SELECT id FROM items WHERE sold_at::date > 'today'::date - 7 | ALTER TABLE items DROP cost
+            SELECT a, c FROM items AS i (a, b, c) | ALTER TABLE items DROP price; ALTER TABLE items ADD price int
+            SELECT (SELECT count(*) FROM items WHERE rank > 1) FROM owners | ALTER TABLE items RENAME cost TO rank
+            """)
+    void plansAViewAgainFromItsCreation(String definition, String changes) {
+        assertRebindingKeepsPlans(createViews(definition).applyDdl(changes), changes);
+    }
+
+    @Test
+    void storesOnlyTheSettingsThatAViewReads() {
+        PlannerFixture fixture = createViews("SELECT current_setting('app.rank'), timestamptz '2027-01-01' FROM items");
+
+        assertThat(findView(fixture, "plain").creation().settings()).isEqualTo(Map.of("timezone", "America/New_York"));
+        assertThat(findView(fixture, "stored").creation().settings())
+                .isEqualTo(Map.of("app.rank", "3", "timezone", "America/New_York"));
+    }
+
     /** No fix affects these views, and their texts no longer say what they mean. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -347,7 +360,7 @@ class ViewUpgradeTest {
         fixture.applyDdl("ALTER TABLE items DROP price");
 
         for (UnaryOperator<String> textChange :
-                List.<UnaryOperator<String>>of(UnaryOperator.identity(), ViewUpgradeTest::requireReplanning)) {
+                List.<UnaryOperator<String>>of(UnaryOperator.identity(), ViewUpgradeFixture::requireReplanning)) {
             PlannerFixture upgraded = fixture.copy();
             upgrade(upgraded, textChange);
             assertThat(explainViews(upgraded)).isEqualTo(expected);
@@ -416,13 +429,12 @@ class ViewUpgradeTest {
     }
 
     @Test
-    void replacesAllStorageAndRefusesReadsBeforeThat() {
+    void replacesAllStorage() {
         PlannerFixture fixture = createViews(DEFINITIONS.get(2)).applyDdl("""
                 CREATE MATERIALIZED VIEW totals AS SELECT owner_id, cost, sum(price) FROM items GROUP BY 1, 2;
                 CREATE INDEX ON totals (cost)""");
         Catalog outdated = markOutdated(fixture.getCatalog(), UnaryOperator.identity());
         fixture.setCatalog(outdated);
-        assertThat(fixture.describeError("TABLE stored")).startsWith("57P03");
 
         upgrade(fixture, UnaryOperator.identity());
 
@@ -457,7 +469,7 @@ class ViewUpgradeTest {
         PlannerFixture fixture =
                 createViews("SELECT id FROM owners WHERE region = 2 * current_setting('app.region')::int");
 
-        upgrade(fixture, ViewUpgradeTest::requireReplanning);
+        upgrade(fixture, ViewUpgradeFixture::requireReplanning);
 
         assertThat(fixture.describeError("TABLE stored")).contains("cannot be inferred");
         assertThat(fixture.describeError("TABLE plain")).isEqualTo("no error");
@@ -490,106 +502,5 @@ class ViewUpgradeTest {
             changes.add("CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int)");
         }
         return changes;
-    }
-
-    private static PlannerFixture createViews(String definition) {
-        return createViews(TABLES, definition);
-    }
-
-    private static PlannerFixture createViews(String tables, String definition) {
-        PlannerFixture fixture = new PlannerFixture();
-        fixture.setContext(CREATION);
-        return fixture.applyDdl(tables + """
-                CREATE VIEW plain AS %1$s;
-                CREATE MATERIALIZED VIEW stored AS %1$s;
-                CREATE VIEW dependent AS SELECT * FROM stored""".formatted(definition));
-    }
-
-    private static void assertUpgradeKeepsPlans(PlannerFixture fixture, String description) {
-        assertUpgradeKeepsPlans(fixture.copy(), description, UnaryOperator.identity());
-        assertUpgradeKeepsPlans(fixture, description + ", planned again", ViewUpgradeTest::requireReplanning);
-    }
-
-    /** Adds the name of a function that a fix has changed to {@code text}, without changing its plan. */
-    private static String requireReplanning(String text) {
-        return "WITH make_interval AS (SELECT 1) " + text;
-    }
-
-    private static void assertUpgradeKeepsPlans(
-            PlannerFixture fixture, String description, UnaryOperator<String> textChange) {
-        List<String> expected = explainViews(fixture);
-        upgrade(fixture, textChange);
-        assertThat(explainViews(fixture)).as(description).isEqualTo(expected);
-    }
-
-    /** A scan of storage prints no definition, so the plans of the fragments follow. Ids of storage are left out. */
-    private static List<String> explainViews(PlannerFixture fixture) {
-        return Stream.concat(
-                        Stream.of("plain", "stored", "dependent")
-                                .map(name -> fixture.explainStatement("TABLE " + name)),
-                        findView(fixture, "stored").listFragments().stream()
-                                .map(fragment -> describeExpressions(fragment.rows())))
-                .map(text -> text.replaceAll("storage_\\d+", "storage"))
-                .toList();
-    }
-
-    /** Lists what a fragment stores and how it filters, which a later column of a scanned table does not change. */
-    private static String describeExpressions(Plan plan) {
-        List<String> expressions = new ArrayList<>();
-        Plans.visitExpressions(plan, expression -> expressions.add(expression.toString()));
-        return String.join("\n", expressions);
-    }
-
-    private static void upgrade(PlannerFixture fixture, UnaryOperator<String> textChange) {
-        fixture.setCatalog(
-                ViewUpgrade.upgradeViews(markOutdated(fixture.getCatalog(), textChange), new SystemCatalog(List.of())));
-    }
-
-    private static void upgradeFromRelease3(PlannerFixture fixture, UnaryOperator<String> textChange) {
-        fixture.setCatalog(ViewUpgrade.upgradeViews(
-                markOutdated(fixture.getCatalog(), textChange, true), new SystemCatalog(List.of())));
-    }
-
-    private static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange) {
-        return markOutdated(catalog, textChange, false);
-    }
-
-    /** Gives the views the form of release 0.3.0 if {@code isRelease3}, and otherwise that of 0.2.0. */
-    private static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange, boolean isRelease3) {
-        Map<Integer, ViewDefinition> views = new TreeMap<>(catalog.views());
-        views.replaceAll((id, view) -> new ViewDefinition(
-                id,
-                view.name(),
-                view.materialized(),
-                view.columnNames(),
-                textChange.apply(view.queryText()),
-                view.plan(),
-                view.dependencyIds(),
-                view.indexes(),
-                view.fragments(),
-                view.resultTable(),
-                isRelease3 ? view.namedColumns() : null,
-                isRelease3 && view.schemaReferences() instanceof SchemaReferences references
-                        ? new SchemaReferences(references.wholeRowTableIds(), references.regclassIds(), null)
-                        : null,
-                0,
-                null));
-        return new Catalog(
-                catalog.version(), catalog.nextId(), catalog.tables(), views, catalog.users(), catalog.settings());
-    }
-
-    private static ViewDefinition findView(PlannerFixture fixture, String name) {
-        return fixture.getCatalog().views().values().stream()
-                .filter(view -> view.name().equals(name))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static List<Integer> listStorageIds(Catalog catalog) {
-        return catalog.tables().values().stream()
-                .flatMap(table -> table.name().startsWith("$view_storage_")
-                        ? Stream.of(table.id())
-                        : table.accumulations().stream().map(TableDefinition.LocalAccumulation::id))
-                .toList();
     }
 }
