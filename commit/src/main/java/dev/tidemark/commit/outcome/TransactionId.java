@@ -7,6 +7,7 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.Objects;
@@ -26,6 +27,7 @@ public sealed interface TransactionId {
      * <p>A pipeline numbers its transactions {@code text}, {@code text/2}, {@code text/3} and so on. Only the first of each
      * block of 64 numbers has followers, so that a look-up has to read at most two rows.
      */
+    @Tag(0x8DD4325F)
     record Request(String text) implements TransactionId {
         private static final int BLOCK_SIZE = 64;
         private static final String TIMED_PREFIX = "timed:";
@@ -115,6 +117,7 @@ public sealed interface TransactionId {
     }
 
     /** The {@code sequence}-th transaction of a session, counted from 1. Each is submitted by one call only. */
+    @Tag(0x5C2254C8)
     record Session(String sessionId, long sequence) implements TransactionId {
         @Override
         public TransactionId findFollower(int distance) {

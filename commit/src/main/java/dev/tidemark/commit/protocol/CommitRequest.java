@@ -9,6 +9,7 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param newCatalog the catalog that takes effect with the last transaction
  * @param locks present if a statement has a locking clause
  */
+@Tag(0xD9F4EFB6)
 public record CommitRequest(
         long readTimestamp,
         long catalogVersion,
@@ -114,9 +116,11 @@ public record CommitRequest(
         int tableId();
 
         /** The row with one primary key. */
+        @Tag(0x85129919)
         record ByKey(int tableId, Bytes key) implements Selection {}
 
         /** Any rows. The effect has exactly one change per counted row, in the order of its result rows. */
+        @Tag(0xC5540ECB)
         record ByCondition(int tableId, KeyCondition condition) implements Selection {}
     }
 

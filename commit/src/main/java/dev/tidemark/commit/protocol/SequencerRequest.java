@@ -5,6 +5,7 @@ import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,15 @@ public sealed interface SequencerRequest
                 SequencerRequest.LeaseRows,
                 SequencerRequest.ReadLease {
     /** Makes every request for {@code ids} that was sent earlier end in a mismatch, unless it has already committed. */
+    @Tag(0xB410B87A)
     record Barrier(List<TransactionId> ids) implements SequencerRequest {}
 
     /** Records that {@code id}, which has no outcome at {@code readTimestamp}, will never commit. */
+    @Tag(0xC09EA8AE)
     record Fence(TransactionId id, long readTimestamp) implements SequencerRequest {}
 
     /** Opens a stage, whose id is the timestamp of the response. */
+    @Tag(0x5B20B3F4)
     record OpenStage(long gatewayInstance) implements SequencerRequest {}
 
     /**
@@ -38,6 +42,7 @@ public sealed interface SequencerRequest
      * @param readTimestamp the response also has the recent claims whose stages committed after this
      * @param description what other gateways need to recognize an overlap; null to repeat the question and renew the claim
      */
+    @Tag(0x8B699F4E)
     record ClaimRows(
             long stageId,
             int tableId,
@@ -49,14 +54,17 @@ public sealed interface SequencerRequest
      *
      * @param isSecondPart whether they belong to the second of two transactions that the stage holds
      */
+    @Tag(0xA8EE250F)
     record AppendChunk(
             long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart)
             implements SequencerRequest {}
 
     /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
+    @Tag(0x71AED8E8)
     record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}
 
     /** Appends a record that changes the topology or retention, drops a stage or fences a session. */
+    @Tag(0xEA850A50)
     record Propose(ControlRecord record) implements SequencerRequest {}
 
     /**
@@ -65,11 +73,13 @@ public sealed interface SequencerRequest
      *
      * @param keysByTableId primary keys in ascending order; empty to end the lease
      */
+    @Tag(0xC6A45372)
     record LeaseRows(long ownerId, long arrivalTimestamp, Map<Integer, List<Bytes>> keysByTableId)
             implements SequencerRequest {
         public static final long TIMEOUT_MICROS = 2_000_000;
     }
 
     /** Returns the value 1 while {@code ownerId} holds a lease, and otherwise 0. */
+    @Tag(0x322C24FF)
     record ReadLease(long ownerId) implements SequencerRequest {}
 }

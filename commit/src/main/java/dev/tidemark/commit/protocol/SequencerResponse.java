@@ -17,6 +17,7 @@ public sealed interface SequencerResponse {
      * @param folded the results, if they differ from those in the request
      * @param lastTimestamp the last timestamp that the request took; that of the error if a statement fails
      */
+    @Tag(0xC047DF3F)
     record Committed(List<Long> timestamps, @Nullable Folded folded, long lastTimestamp) implements SequencerResponse {}
 
     /**
@@ -25,18 +26,23 @@ public sealed interface SequencerResponse {
      * @param reserved whether commits that match the read set are now deferred
      * @param retryDelayMicros how long to wait until a reservation can be granted
      */
+    @Tag(0xEF985F93)
     record Mismatch(long timestamp, boolean reserved, long retryDelayMicros) implements SequencerResponse {}
 
     /** Nothing was written, because the catalog has changed. */
+    @Tag(0x86AC375E)
     record CatalogMismatch() implements SequencerResponse {}
 
     /** Nothing was written. */
+    @Tag(0xFFF7353B)
     record Refused(SqlError error) implements SequencerResponse {}
 
     /** A request other than a commit took effect at or before {@code timestamp}. */
+    @Tag(0x09C3C5E9)
     record Done(long timestamp, long value) implements SequencerResponse {}
 
     /** The answer to {@link SequencerRequest.ClaimRows}. The claims have descriptions only if the request had one. */
+    @Tag(0x6C899F18)
     record OlderClaims(List<SequencerRequest.ClaimRows> claims) implements SequencerResponse {}
 
     /**
@@ -59,9 +65,11 @@ public sealed interface SequencerResponse {
     record LockUnavailable(int tableId, boolean mayWait) implements SequencerResponse {}
 
     /** The request may or may not have taken effect. */
+    @Tag(0x4D5123CC)
     record Indeterminate() implements SequencerResponse {}
 
     /** Nothing was written, because the request changes a row that {@code ownerId} has {@linkplain SequencerRequest.LeaseRows leased}. */
+    @Tag(0x6A0B2AFA)
     record RowLeased(long ownerId) implements SequencerResponse {}
 
     /**

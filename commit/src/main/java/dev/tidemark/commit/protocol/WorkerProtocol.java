@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -96,6 +97,7 @@ public final class WorkerProtocol {
      * @param unfinished the partitions that have further pages
      * @param changes the result of {@link ReadRequest#write} for the rows of the page that are not in {@code updates}
      */
+    @Tag(0x8C6A33E8)
     public record Rows(
             List<Update> updates,
             List<Long> timestamps,
@@ -115,8 +117,10 @@ public final class WorkerProtocol {
     }
 
     /** This worker cannot answer now, but another replica may. */
+    @Tag(0x2D4E9039)
     public record Unavailable(String reason) implements ReadResponse {}
 
     /** This worker no longer has the requested timestamps, but another replica may. */
+    @Tag(0x633FC9AC)
     public record HistoryDiscarded(long since) implements ReadResponse {}
 }

@@ -8,9 +8,9 @@ import java.lang.annotation.Target;
 /**
  * The number that identifies a subtype of a sealed interface, or an enum constant, in encoded data.
  *
- * <p>Every subtype that reaches a disk must have one. A new subtype takes any number that its interface has never used.
- * Without this annotation the tag is a hash of the simple name, which suits messages, and enum constants that keep their
- * name.
+ * <p>Every subtype that reaches a disk or the network must have one, which {@code StoredFormatTest} checks. A new subtype takes any
+ * number that its interface has never used. Without this annotation the tag is a hash of the simple name, which suits enum constants
+ * that keep their name.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.FIELD})

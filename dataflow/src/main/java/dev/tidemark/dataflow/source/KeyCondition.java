@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.source;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.Tag;
 import java.util.List;
 import java.util.Set;
 
@@ -22,6 +23,7 @@ public sealed interface KeyCondition {
 
     boolean matches(Row row);
 
+    @Tag(0xDAA9B511)
     record All() implements KeyCondition {
         @Override
         public List<Integer> getColumns() {
@@ -40,6 +42,7 @@ public sealed interface KeyCondition {
     }
 
     /** The key is one of {@code keys}. */
+    @Tag(0x464CA707)
     record Equal(List<Integer> columns, Set<Bytes> keys) implements KeyCondition {
         @Override
         public List<Integer> getColumns() {
@@ -58,6 +61,7 @@ public sealed interface KeyCondition {
     }
 
     /** The key is at least {@code lower} and less than {@code upper}. */
+    @Tag(0x880F46D7)
     record Range(List<Integer> columns, Bytes lower, Bytes upper) implements KeyCondition {
         @Override
         public List<Integer> getColumns() {

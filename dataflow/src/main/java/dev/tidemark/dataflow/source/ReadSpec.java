@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
@@ -48,6 +49,7 @@ public record ReadSpec(
     public sealed interface Reduction {}
 
     /** Returns only the columns at {@code indexes}. Only a source that serves committed history supports it. */
+    @Tag(0x5BFB0A3E)
     public record Columns(List<Integer> indexes) implements Reduction {
         public Row projectRow(Row row) {
             @Nullable Object[] values = new Object[indexes.size()];
@@ -57,6 +59,7 @@ public record ReadSpec(
     }
 
     /** Marks the result of {@link DataSource#readPacked} in a commit request. Replicas never see it. */
+    @Tag(0x5ACA140B)
     public record Packed(Columns columns) implements Reduction {}
 
     /**
@@ -64,6 +67,7 @@ public record ReadSpec(
      *
      * @param stored a maintained copy of {@code accumulation} that replicas may answer from
      */
+    @Tag(0x340A3EBC)
     public record Accumulate(
             Accumulation accumulation, @Nullable StoredAccumulation stored) implements Reduction {}
 
@@ -85,6 +89,7 @@ public record ReadSpec(
      * @param projection if present, {@code order} refers to its values, and ties are broken by their encoding. The rows are
      *     still returned whole, and so is every row for which it or the filter throws. It needs no statement context.
      */
+    @Tag(0x17603A37)
     public record TopRows(
             List<SortKey> order,
             long limit,

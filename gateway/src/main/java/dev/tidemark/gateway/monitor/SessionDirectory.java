@@ -5,6 +5,7 @@ import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
@@ -41,9 +42,11 @@ public final class SessionDirectory {
     /** A request to interrupt one session. */
     public sealed interface Interrupt {
         /** A CancelRequest of the protocol. */
+        @Tag(0x85129919)
         record ByKey(int processId, int secretKey) implements Interrupt {}
 
         /** {@code userName} is the user that the session must have, or null for any. */
+        @Tag(0x287DADFE)
         record ById(String sessionId, @Nullable String userName, boolean terminate) implements Interrupt {}
     }
 

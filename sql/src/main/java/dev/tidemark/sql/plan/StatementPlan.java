@@ -1,6 +1,7 @@
 package dev.tidemark.sql.plan;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Tag;
 import java.util.List;
 
 /** The plan of a statement that reads or writes rows. */
@@ -14,6 +15,7 @@ public sealed interface StatementPlan {
     int outputWidth();
 
     /** Returns the rows of {@code source} in {@code order}, cut to the first {@code outputWidth} columns. */
+    @Tag(0x44326853)
     record Query(Plan source, List<SortKey> order, int outputWidth) implements StatementPlan {}
 
     /**
@@ -27,6 +29,7 @@ public sealed interface StatementPlan {
      * @param order the order of the RETURNING rows, by further columns of theirs that the client does not receive. If it is
      *     empty, they have the order in which {@code source} yields them.
      */
+    @Tag(0xCC7B3C27)
     record Write(Plan source, int tableId, List<SqlType> returningTypes, List<SortKey> order) implements StatementPlan {
         public static final int OLD_ROW = 0;
         public static final int NEW_ROW = 1;

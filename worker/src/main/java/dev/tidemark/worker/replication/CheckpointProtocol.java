@@ -1,6 +1,7 @@
 package dev.tidemark.worker.replication;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.codec.Tag;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -28,8 +29,10 @@ final class CheckpointProtocol {
     sealed interface OpenResponse {}
 
     /** A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while. */
+    @Tag(0x972718D8)
     record Offered(Lease lease, Manifest manifest) implements OpenResponse {}
 
+    @Tag(0xFFF7353B)
     record Refused(String reason) implements OpenResponse {}
 
     record Lease(long id) {}
