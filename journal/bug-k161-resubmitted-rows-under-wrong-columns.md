@@ -10,6 +10,6 @@
 
 **Cost.** 8 bytes for each statement of a transaction that has a request id and returns rows.
 
-**Outcomes of 0.3.0** have no names. Their rows give TM001 if the text may expand columns and the catalog's retired names show a later change in one of its relations. **Open:** DDL discards the retired names that are older than the history retention, while the rows last for the outcome retention. Refusing all such rows was rejected, because it would fail every `RETURNING *` that the upgrade's restart interrupted.
+**Outcomes of 0.3.0** have no names. Release 0.4.0 gave TM001 if the text may expand columns and the catalog's retired names showed a later change in one of its relations. But DDL discards the retired names that are older than the history retention, while the rows last for the outcome retention. Keeping them longer is no fix, since the earlier release may have discarded them already. Now every such statement gets TM001, which means committed. That fails a `RETURNING *` that the upgrade's restart interrupted, so the upgrade steps say to finish retries first.
 
-**Test.** `ResubmissionTest.returnsStoredRowsOnlyUnderTheirColumnNames`, and the test of that name in `ReleaseCompatibilityTest`, whose last check is expected to fail.
+**Test.** `ResubmissionTest.returnsStoredRowsOnlyUnderTheirColumnNames`, and the test of that name in `ReleaseCompatibilityTest`.

@@ -26,10 +26,10 @@ Ids that 0.3.0 has purged, or 0.2.0 has expired, left only the horizon behind. I
 the fence is marked (`Outcome.isUnknown`): the look-up says `unknown`, and a write gets TM003. Earlier fences keep their answer. The cost is that a new permanent id no longer
 reads `not_committed` there; a client that knows when it first sent the id can compare that time with `retained_since`.
 
-A resubmission without a look-up still commits again, and no fix is possible. A history that purged `a` and one that purged `b` leave the same stored data, and each
-id is new in the other history. Refusing the purged id therefore means refusing every new permanent id, for good.
+In release 0.4.0 a resubmission without a look-up still committed again. A history that purged `a` and one that purged `b` leave the same stored data, and each
+id is new in the other history. Refusing the purged id therefore means refusing every new permanent id. Release 0.5.0 does that, until an administrator
+[declares the old ids dead](bug-k32-ids-after-restore.md#fix).
 
 ## Test
 
-`OutcomeRetentionTest` and `EarlierBackupTest`.
-`KnownRestoreIssuesTest.idThatAnEarlierReleaseHasPurgedCannotCommitAgain` is expected to fail.
+`OutcomeRetentionTest`, `EarlierBackupTest` and `OutcomeGapTest`.

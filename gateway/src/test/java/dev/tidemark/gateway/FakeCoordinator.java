@@ -176,6 +176,11 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
+    public boolean acceptPermanentIds(Cancellation cancellation) {
+        return false;
+    }
+
+    @Override
     public OutcomeHorizon getHorizon() {
         return OutcomeHorizon.INITIAL;
     }

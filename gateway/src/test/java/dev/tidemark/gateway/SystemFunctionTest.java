@@ -20,6 +20,7 @@ class SystemFunctionTest extends GatewayFixture {
             "tidemark.outcome('a')",
             "tidemark.session_outcomes('a')",
             "tidemark.purge_outcomes('2020-01-01')",
+            "tidemark.accept_permanent_ids()",
             "tidemark.cancel_statement('a')",
             "tidemark.terminate_session('a')");
 
@@ -77,11 +78,14 @@ class SystemFunctionTest extends GatewayFixture {
         }
     }
 
-    @Test
-    void refusesAPurgeInAReadOnlyTransaction() {
+    @ParameterizedTest
+    @ValueSource(strings = {"purge_outcomes('2020-01-01')", "accept_permanent_ids()"})
+    void changesOutcomesOnlyForAnAdministratorInAReadWriteTransaction(String call) {
+        client.runQuery("CREATE USER billing READ WRITE");
+        assertThat(connect("user", "billing").runQuery("SELECT * FROM tidemark." + call))
+                .endsWith("E(42501) Z(I)");
         client.runQuery("BEGIN READ ONLY");
-        assertThat(client.runQuery("SELECT * FROM tidemark.purge_outcomes('2020-01-01')"))
-                .endsWith("E(25006) Z(E)");
+        assertThat(client.runQuery("SELECT * FROM tidemark." + call)).endsWith("E(25006) Z(E)");
     }
 
     @Test

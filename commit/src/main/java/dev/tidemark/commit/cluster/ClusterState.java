@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastTimestamp the last timestamp of the last applied entry
  * @param since the oldest timestamp that workers must keep readable
- * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp}, {@code maxEarlyIdTime} and
- *     {@code outcomeGapTimestamp}
+ * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp}, {@code maxEarlyIdTime},
+ *     {@code outcomeGapTimestamp} and {@code acceptedGapTimestamp}
  * @param sequences how many values of each sequence have been handed out
  * @param fencedSessionIds the sessions that may not write any more, oldest first
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
@@ -51,9 +51,10 @@ public record ClusterState(
         long fencedSessionStart,
         long maxEarlyIdTime,
         int dataVersion,
-        long outcomeGapTimestamp) {
+        long outcomeGapTimestamp,
+        long acceptedGapTimestamp) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0, 0);
+            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -113,7 +114,12 @@ public record ClusterState(
 
     public OutcomeHorizon getOutcomeHorizon() {
         return new OutcomeHorizon(
-                purgeTimestamp, expiryTimestamp, restoreTimestamp, maxEarlyIdTime, outcomeGapTimestamp);
+                purgeTimestamp,
+                expiryTimestamp,
+                restoreTimestamp,
+                maxEarlyIdTime,
+                outcomeGapTimestamp,
+                acceptedGapTimestamp);
     }
 
     public boolean isSessionFenced(String sessionId) {
@@ -156,6 +162,7 @@ public record ClusterState(
         private long maxEarlyIdTime = maxEarlyIdTime();
         private int dataVersion = dataVersion();
         private long outcomeGapTimestamp = outcomeGapTimestamp();
+        private long acceptedGapTimestamp = acceptedGapTimestamp();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -175,6 +182,8 @@ public record ClusterState(
                     // Restored outcomes leave no marker in the tail.
                     maxEarlyIdTime = Math.max(maxEarlyIdTime, timestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
                 }
+                case ControlRecord.PermanentIdsAccepted(long timestamp) ->
+                    acceptedGapTimestamp = Math.max(acceptedGapTimestamp, timestamp);
                 case ControlRecord.EarlyOutcomesAllowed(long maxIdTime) ->
                     maxEarlyIdTime = Math.max(maxEarlyIdTime, maxIdTime);
                 case ControlRecord.DataUpgraded(int version) -> dataVersion = Math.max(dataVersion, version);
@@ -226,7 +235,8 @@ public record ClusterState(
                     fencedSessionStart,
                     maxEarlyIdTime,
                     dataVersion,
-                    outcomeGapTimestamp);
+                    outcomeGapTimestamp,
+                    acceptedGapTimestamp);
         }
     }
 

@@ -36,10 +36,14 @@ public sealed interface ControlRecord {
     /**
      * Notes that the cluster continues a backup, whose source may have had outcomes up to {@code timestamp} that it lacks.
      *
-     * @param outcomeGapTimestamp see {@code OutcomeHorizon}
+     * @param outcomeGapTimestamp 0, except in records of release 0.4.0
      */
     @Tag(1)
     record BackupRestored(long timestamp, long outcomeGapTimestamp) implements ControlRecord {}
+
+    /** Declares that no client will send a permanent id that it first sent before {@code timestamp}; see {@code OutcomeHorizon}. */
+    @Tag(26)
+    record PermanentIdsAccepted(long timestamp) implements ControlRecord {}
 
     /** Notes that timed ids up to the time {@code maxIdTime} may have early outcomes; see {@code OutcomeHorizon}. */
     @Tag(2)

@@ -70,16 +70,16 @@ public final class OutcomeErrors {
                         id,
                         "is too old to tell whether this transaction has committed under it")
                 .withHint(
-                        "Check the data before you send it again under a new request id. If the id is new, check the client's clock.");
+                        "Check the data before you send it again under a new request id. If the id is new, check the client's clock, and that no restore has started in the last minute.");
     }
 
-    public static SqlError createPossiblyRestored(TransactionId id) {
+    public static SqlError createPossiblyForgotten(TransactionId id) {
         return createError(
                         SqlState.REQUEST_TOO_OLD,
                         id,
-                        "may have committed in the restored backup, which has no outcomes")
+                        "has no outcome, but a restore or an earlier release may have discarded one; this write has not run")
                 .withHint(
-                        "Permanent ids are refused for outcome-retention-seconds after such a restore. Check the data, and use a timed id.");
+                        "Use a timed id. Once no client will retry a request from before that, an administrator can allow new permanent ids with SELECT * FROM tidemark.accept_permanent_ids().");
     }
 
     public static SqlError createRestoring(TransactionId id) {

@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param expiryTimestamp the outcomes of timed ids and sessions, and all result rows, are retained from it
  * @param restoreTimestamp when the cluster was restored from a backup, or 0
  * @param maxEarlyIdTime no id with a later time has an <em>early</em> outcome, one from before {@link #computeEarliestOutcome}
- * @param outcomeGapTimestamp when the restore of a backup that lacks the outcomes of its writes ended, or 0
+ * @param outcomeGapTimestamp unused; the files of release 0.4.0 have it
+ * @param acceptedGapTimestamp the {@link #getGapTimestamp} when an administrator last accepted new permanent ids, or 0
  */
 public record OutcomeHorizon(
         long purgeTimestamp,
         long expiryTimestamp,
         long restoreTimestamp,
         long maxEarlyIdTime,
-        long outcomeGapTimestamp) {
-    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0, 0, 0);
+        long outcomeGapTimestamp,
+        long acceptedGapTimestamp) {
+    public static final OutcomeHorizon INITIAL = new OutcomeHorizon(0, 0, 0, 0, 0, 0);
 
     /** How far the time of an id may be ahead of the timestamp of its outcome. */
     public static final long MAX_ID_LEAD_MICROS = 60_000_000;
@@ -47,7 +49,7 @@ public record OutcomeHorizon(
     /** Returns the time from which the absence of an outcome proves that a transaction with an id like {@code id} did not commit. */
     public long getRetainedSince(TransactionId id) {
         if (!id.isPermanent()) {
-            return getTimedRetentionStart();
+            return id instanceof TransactionId.Request ? getTimedRetentionStart() : getSessionRetentionStart();
         }
         return mayBeForgotten(id) ? purgeTimestamp : 0;
     }
@@ -62,12 +64,14 @@ public record OutcomeHorizon(
         return purgeTimestamp > 1 && id.isPermanent();
     }
 
-    /**
-     * Returns whether a permanent id without an outcome may be the retry of a restored write. The releases whose backups have no
-     * outcomes recognized a retry only within the outcome retention.
-     */
+    /** Returns the time before which a permanent id may have committed or been fenced without leaving a trace here, or 0. */
+    public long getGapTimestamp() {
+        return Math.max(restoreTimestamp, purgeTimestamp > 1 ? purgeTimestamp : 0);
+    }
+
+    /** Returns whether a permanent id without an outcome may be from before the gap. Nothing tells such an id from a new one. */
     public boolean refusesNewPermanentIds() {
-        return expiryTimestamp < outcomeGapTimestamp;
+        return acceptedGapTimestamp < getGapTimestamp();
     }
 
     /** Returns whether the row that {@code id} got at {@code timestamp} is needed no longer, so that workers may soon discard it. */
@@ -94,7 +98,12 @@ public record OutcomeHorizon(
         return idTime > timestamp + MAX_ID_LEAD_MICROS ? OutcomeErrors.createAheadOfCluster(id, timestamp) : null;
     }
 
+    /** The source of a backup may have committed or fenced an id that was ahead of its clock. */
     private long getTimedRetentionStart() {
+        return Math.max(getSessionRetentionStart(), restoreTimestamp > 0 ? restoreTimestamp + MAX_ID_LEAD_MICROS : 0);
+    }
+
+    private long getSessionRetentionStart() {
         return Math.max(purgeTimestamp, Math.max(expiryTimestamp, restoreTimestamp));
     }
 }

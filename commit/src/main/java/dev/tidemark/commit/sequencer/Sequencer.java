@@ -341,7 +341,7 @@ public final class Sequencer {
             if (transaction.firstId() instanceof TransactionId.Request id
                     && state.getOutcomeHorizon().refusesNewPermanentIds()
                     && id.isPermanent()) {
-                return new SequencerResponse.Refused(OutcomeErrors.createPossiblyRestored(id));
+                return new SequencerResponse.Refused(OutcomeErrors.createPossiblyForgotten(id));
             }
         }
         if (request.locks() != null && locks.checkCommit(request.locks()) instanceof SequencerResponse response) {

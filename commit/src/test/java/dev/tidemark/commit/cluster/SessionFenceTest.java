@@ -33,6 +33,7 @@ class SessionFenceTest {
                 0,
                 0,
                 0,
+                0,
                 0);
         assertThat(full.isSessionFenced(SessionIds.createId("other", 100))).isFalse();
 

@@ -154,13 +154,43 @@ final class ClusterOutcomeStore implements OutcomeStore {
         Outcome outcome = openReader(List.of(id), clusterSnapshot, cancellation)
                 .awaitOutcomes()
                 .get(id);
-        if (outcome == null && getHorizon().isExpired(id)) {
-            throw OutcomeErrors.createTooOld(id).toException();
+        if (outcome == null) {
+            checkMayCommit(id, cancellation);
         }
         if (outcome != null && !outcome.committed()) {
             throw OutcomeErrors.createFenced(outcome).toException();
         }
         return outcome;
+    }
+
+    /**
+     * Throws TM003 if the sequencer would refuse {@code id}, which has no outcome. A write that fails before it gets there,
+     * perhaps on its own earlier rows, must not pass for one that has never committed.
+     */
+    void checkMayCommit(TransactionId.Request id, Cancellation cancellation) {
+        if (getHorizon().isExpired(id)) {
+            throw OutcomeErrors.createTooOld(id).toException();
+        }
+        // Another gateway may just have accepted permanent ids.
+        if (getHorizon().refusesNewPermanentIds()
+                && id.isPermanent()
+                && services.snapshots()
+                        .refreshSnapshot(cancellation)
+                        .outcomeHorizon()
+                        .refusesNewPermanentIds()) {
+            throw OutcomeErrors.createPossiblyForgotten(id).toException();
+        }
+    }
+
+    @Override
+    public boolean acceptPermanentIds(Cancellation cancellation) {
+        OutcomeHorizon horizon =
+                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
+        if (!horizon.refusesNewPermanentIds()) {
+            return false;
+        }
+        proposeRecord(new ControlRecord.PermanentIdsAccepted(horizon.getGapTimestamp()), cancellation);
+        return true;
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
-import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
@@ -14,17 +13,12 @@ import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.RetiredNames;
-import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeReplay {
     private final Outcome outcome;
-    private final Supplier<Catalog> catalog;
     private final List<OutcomeSignature.UndoneWrite> undoneWrites;
 
     /** Those of {@link #undoneWrites} with a negative index that have not answered a statement. */
@@ -60,8 +53,7 @@ public final class OutcomeReplay {
     private final List<Integer> answeredIndexes = new ArrayList<>();
 
     /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
-    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon, Supplier<Catalog> catalog) {
-        this.catalog = catalog;
+    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
         this.outcome = outcome;
         OutcomeSignature signature = outcome.signature();
         undoneWrites = signature == null || signature.interaction() == null
@@ -257,20 +249,13 @@ public final class OutcomeReplay {
                 : signature.hasDigest(index, statement.digest().getAsLong());
     }
 
-    /** An outcome of a release up to 0.3.0 has no names, so any change of a name in the statement's relations counts. */
+    /** An outcome of a release up to 0.3.0 has no names, so only a statement that spells them out is known to have the same. */
     private boolean hasOtherColumnNames(int index, Statement statement, LiveStatement planned) {
         int outputCount = outcome.outputs().size();
         if (outcome.signature() instanceof OutcomeSignature signature && signature.hasColumnNames(outputCount)) {
             return !signature.hasDigest(outputCount + index, statement.digest().hashColumnNames());
         }
-        if (!planned.returnsRows() || !statement.digest().mayExpandColumns()) {
-            return false;
-        }
-        Set<Integer> relationIds = new HashSet<>(statement.namedColumns().get().keySet());
-        if (planned.getPlan() instanceof ExecutablePlan plan && plan.getPlan() instanceof StatementPlan.Write write) {
-            relationIds.add(write.tableId());
-        }
-        return RetiredNames.hasChangedSince(catalog.get(), relationIds, outcome.timestamp());
+        return planned.returnsRows() && statement.digest().mayExpandColumns();
     }
 
     private StatementOutput takeOutput(int index, Statement statement, LiveStatement planned) {

@@ -34,13 +34,16 @@ public interface OutcomeStore {
     /**
      * Returns the outcome of {@code id} if it committed before the call, or null if it can still commit. It writes no fence.
      *
-     * @throws SqlException the error of a write under {@code id}, if that is fenced or too old
+     * @throws SqlException the error of a write under {@code id}, if that is fenced, too old or possibly forgotten
      */
     @Nullable
     Outcome findCommitted(TransactionId.Request id, Cancellation cancellation);
 
     /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
     long purgeOutcomes(long timestamp, Cancellation cancellation);
+
+    /** Lets permanent ids without an outcome commit, until the next restore. Returns whether they were refused. */
+    boolean acceptPermanentIds(Cancellation cancellation);
 
     /** Returns a recent horizon. */
     OutcomeHorizon getHorizon();

@@ -98,11 +98,8 @@ final class RecordedOutcomes {
         if (!outcomes.isEmpty()) {
             return replayOutcomes(outcomes);
         }
-        // The sequencer decides this. But a large transaction that fails, perhaps on its own earlier rows, never gets
-        // there.
-        if (boundaries.getFirst().id() instanceof TransactionId.Request id
-                && getHorizon().isExpired(id)) {
-            throw OutcomeErrors.createTooOld(id).toException();
+        if (boundaries.getFirst().id() instanceof TransactionId.Request id) {
+            new ClusterOutcomeStore(services).checkMayCommit(id, state.getCancellation());
         }
         return null;
     }
@@ -240,7 +237,7 @@ final class RecordedOutcomes {
     }
 
     private List<StatementResult> replayTransaction(int startIndex, Boundary boundary, Outcome outcome) {
-        OutcomeReplay replay = new OutcomeReplay(outcome, getHorizon(), live::getCatalog);
+        OutcomeReplay replay = new OutcomeReplay(outcome, getHorizon());
         Stage stage = workspace.getStage();
         boolean isOwnStage = stage != null && stage.getId() == outcome.stageId();
         if (isOwnStage) {

@@ -133,7 +133,7 @@ final class ResubmittableTransaction implements Transaction {
         if (outcome == null) {
             return null;
         }
-        OutcomeReplay found = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon(), this::getCatalog);
+        OutcomeReplay found = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
         found.expectEarlierWrites(sent.countWritesOfEarlierBlocks());
         return found;
     }

@@ -31,7 +31,9 @@ final class OutcomeRelations {
                 OUTCOME_COLUMNS + ", transaction_count int8, commit_timestamps _int8, row_counts _int8",
                 this::readOutcome);
         relations.defineFunction("session_outcomes", "sequence int8, " + OUTCOME_COLUMNS, this::readSessionOutcomes);
-        relations.defineFunction("purge_outcomes", SqlType.TIMESTAMPTZ, "retained_since int8", this::purgeOutcomes);
+        relations.defineFunction(
+                "purge_outcomes", List.of(SqlType.TIMESTAMPTZ), "retained_since int8", this::purgeOutcomes);
+        relations.defineFunction("accept_permanent_ids", List.of(), "were_refused bool", this::acceptPermanentIds);
     }
 
     private List<Row> readOutcome(SystemRelations.Request request) {
@@ -68,17 +70,25 @@ final class OutcomeRelations {
                 .toList();
     }
 
-    private List<Row> purgeOutcomes(SystemRelations.Request request) {
+    private static void checkMayChangeOutcomes(SystemRelations.Request request, String functionName) {
         if (request.readRole() != UserDefinition.Role.ADMINISTRATOR) {
             throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied: tidemark.purge_outcomes needs an administrator");
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: " + functionName + " needs an administrator");
         }
         if (request.settings().getValues().readOnly()) {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute tidemark.purge_outcomes in a read-only transaction");
+                    "cannot execute " + functionName + " in a read-only transaction");
         }
+    }
+
+    private List<Row> acceptPermanentIds(SystemRelations.Request request) {
+        checkMayChangeOutcomes(request, "tidemark.accept_permanent_ids");
+        return List.of(Row.of(outcomes.acceptPermanentIds(request.getCancellation())));
+    }
+
+    private List<Row> purgeOutcomes(SystemRelations.Request request) {
+        checkMayChangeOutcomes(request, "tidemark.purge_outcomes");
         if (!(request.arguments().get(0) instanceof Long time) || time > SessionActivity.getNowMicros()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,

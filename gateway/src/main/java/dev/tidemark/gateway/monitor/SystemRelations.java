@@ -95,12 +95,12 @@ public final class SystemRelations {
 
     /** Defines a function of one text argument, as {@link #defineTable} does a table. */
     void defineFunction(String name, String columns, Function<Request, List<Row>> reader) {
-        defineFunction(name, SqlType.TEXT, columns, reader);
+        defineFunction(name, List.of(SqlType.TEXT), columns, reader);
     }
 
-    void defineFunction(String name, SqlType argumentType, String columns, Function<Request, List<Row>> reader) {
+    void defineFunction(String name, List<SqlType> argumentTypes, String columns, Function<Request, List<Row>> reader) {
         defineRelation(
-                new SystemObject.TableFunction(SCHEMA, name, List.of(argumentType), ResultColumn.parseColumns(columns)),
+                new SystemObject.TableFunction(SCHEMA, name, argumentTypes, ResultColumn.parseColumns(columns)),
                 reader);
     }
 

@@ -69,8 +69,7 @@ public final class DdlCommitter {
         if (outcome == null) {
             return null;
         }
-        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon(), resources.coordinator()::getCatalog)
-                .replayDefinition(createSignature(digest));
+        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(createSignature(digest));
         // A concurrent submission has committed the earlier writes too.
         commitEarlierWrites();
         recordCommit(outcome.timestamp());

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tidemark backup}. */
@@ -43,11 +44,23 @@ public final class BackupCommand {
     @Command(
             name = "restore",
             description = "Load a backup into a new cluster of any size, and compare its rows with the backup.")
-    void restoreBackup(@Mixin ClusterTarget target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+    void restoreBackup(
+            @Mixin ClusterTarget target,
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(
+                            names = "--no-wait",
+                            description =
+                                    "Publish the tables as soon as they are loaded. Timed request ids are refused for the first 60 s.")
+                    boolean skipsWait)
+            throws IOException {
         try (AdminClient client = target.connect();
                 ClusterCoordinator coordinator = client.createCoordinator()) {
             System.out.println("restored and verified "
-                    + new Restoration(client, coordinator).restoreFile(file).describe());
+                    + new Restoration(client, coordinator)
+                            .restoreFile(file, !skipsWait)
+                            .describe());
+            System.err.println("New permanent request ids are refused. Once no client will retry a request from before"
+                    + " the restore, run: SELECT * FROM tidemark.accept_permanent_ids()");
         }
     }
 }

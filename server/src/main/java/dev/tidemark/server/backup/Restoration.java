@@ -1,6 +1,7 @@
 package dev.tidemark.server.backup;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Cancellation;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,15 +48,15 @@ final class Restoration {
         targetOutcomes = new TargetOutcomes(coordinator);
     }
 
-    BackupFile.Summary restoreFile(Path file) throws IOException {
+    /** @param awaitsTimedIds whether the tables appear only once a timed id with the current time is accepted */
+    BackupFile.Summary restoreFile(Path file, boolean awaitsTimedIds) throws IOException {
         checkUnused(coordinator.refreshCatalog(cancellation));
         BackupFile.Summary backup =
                 BackupUpgrade.upgradeBackup(BackupFile.readFile(file, _ -> {}), client, coordinator);
         Catalog saved = backup.header().catalog();
         System.err.println("restoring " + backup.describe());
         Catalog loading = changeCatalog(current -> createLoadingCatalog(backup.header(), current));
-        // The source may have committed a timed id of any time so far after the backup, so none may count as not
-        // committed.
+        // The source may have committed or fenced any id after the backup, so none may count as new.
         long restoreTimestamp = coordinator.readLatestTimestamp(cancellation);
         client.proposeRecord(new ControlRecord.BackupRestored(restoreTimestamp, 0));
         backup.header()
@@ -70,6 +72,9 @@ final class Restoration {
             }
         }
         restoreOutcomeHorizon(backup, restoreTimestamp);
+        if (awaitsTimedIds) {
+            awaitTimestamp(restoreTimestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
+        }
         changeCatalog(current -> {
             if (current.nextId() != loading.nextId()) {
                 throw new OperatorException(
@@ -115,17 +120,23 @@ final class Restoration {
 
     private void restoreOutcomeHorizon(BackupFile.Summary backup, long restoreTimestamp) {
         long backupTimestamp = backup.header().timestamp();
-        OutcomeHorizon saved = Objects.requireNonNullElse(
-                backup.outcomeHorizon(), new OutcomeHorizon(backupTimestamp, 0, 0, 0, backupTimestamp));
-        if (saved.refusesNewPermanentIds()) {
-            client.proposeRecord(
-                    new ControlRecord.BackupRestored(restoreTimestamp, coordinator.readLatestTimestamp(cancellation)));
-        }
+        OutcomeHorizon saved =
+                Objects.requireNonNullElse(backup.outcomeHorizon(), new OutcomeHorizon(backupTimestamp, 0, 0, 0, 0, 0));
         client.proposeRecord(new ControlRecord.RetentionAdvanced(
                 0,
                 Math.min(saved.purgeTimestamp(), restoreTimestamp),
                 Math.min(saved.expiryTimestamp(), restoreTimestamp),
                 0));
+    }
+
+    private void awaitTimestamp(long timestamp) {
+        long remainingMicros = timestamp - coordinator.readLatestTimestamp(cancellation);
+        if (remainingMicros > 0) {
+            System.err.printf(
+                    "waiting %d s, until no timed request id of the source can pass for a new one; --no-wait skips this%n",
+                    Math.ceilDiv(remainingMicros, 1_000_000));
+            Uninterruptibles.sleepUninterruptibly(remainingMicros, TimeUnit.MICROSECONDS);
+        }
     }
 
     private void loadRows(Path file) throws IOException {

@@ -1,7 +1,6 @@
 package dev.tidemark.sql.catalog;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -168,13 +167,6 @@ public final class RetiredNames {
                 }
             }
         });
-    }
-
-    /** Returns whether the name of one of {@code relationIds}, or of any of its columns, is known to have changed after {@code timestamp}. */
-    public static boolean hasChangedSince(Catalog catalog, Set<Integer> relationIds, long timestamp) {
-        List<Name> relationNames = listNames(catalog, Maps.asMap(relationIds, _ -> Set.of()));
-        return Maps.filterValues(catalog.retiredNames(), retired -> retired > timestamp).keySet().stream()
-                .anyMatch(name -> relationNames.contains(name) || relationIds.contains(name.tableId()));
     }
 
     private static List<Name> listNames(Catalog catalog, Map<Integer, Set<Integer>> namedColumns) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
+    static final String ACCEPT_PERMANENT_IDS = "SELECT * FROM tidemark.accept_permanent_ids()";
     static final String END_REQUEST = "RESET tidemark.request_id";
     private static final String HIRE = "INSERT INTO drivers VALUES ('Ada', 'SECRET-licence', 0) RETURNING licence";
     private static final String SHIFT = "UPDATE drivers SET shift = shift + 1";
@@ -91,8 +92,7 @@ class BackupTest {
         assertRefusal(connection, formatRequest(timedId + "late", SHIFT), "TM003");
         assertThat(lookUpStatus(connection, timedId)).isEqualTo("committed");
         assertThat(lookUpStatus(connection, timedId + "late")).isEqualTo("unknown");
-        Queries.executeAll(
-                connection, formatRequest("timed:" + System.currentTimeMillis() + ":new", SHIFT), END_REQUEST);
+        Queries.executeAll(connection, formatRequest(createIdAfterRestoreFence(), SHIFT), END_REQUEST);
         assertThat(SampleDatabase.queryText(connection, "SELECT * FROM drivers"))
                 .isEqualTo("Ada 3, Ada 3");
     }
@@ -106,6 +106,11 @@ class BackupTest {
 
     static String formatRequest(String requestId, String sql) {
         return "SET LOCAL tidemark.request_id = '" + requestId + "'; " + sql;
+    }
+
+    /** Returns a timed id that a cluster accepts although its restore has only just ended, because it leads by almost 60 s. */
+    static String createIdAfterRestoreFence() {
+        return "timed:" + (System.currentTimeMillis() + 59_990) + ":new";
     }
 
     static String lookUpStatus(Connection connection, String requestId) throws SQLException {

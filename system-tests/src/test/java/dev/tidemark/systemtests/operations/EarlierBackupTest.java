@@ -5,18 +5,16 @@ import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static dev.tidemark.systemtests.fixture.SecureNodes.assertInitialPasswordIsRefused;
 import static dev.tidemark.systemtests.fixture.SecureNodes.connectAsUser;
 import static dev.tidemark.systemtests.fixture.SecureNodes.startSecureNode;
+import static dev.tidemark.systemtests.operations.BackupTest.ACCEPT_PERMANENT_IDS;
 import static dev.tidemark.systemtests.operations.BackupTest.END_REQUEST;
 import static dev.tidemark.systemtests.operations.BackupTest.assertRefusal;
 import static dev.tidemark.systemtests.operations.BackupTest.formatRequest;
 import static dev.tidemark.systemtests.operations.BackupTest.lookUpStatus;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,7 +38,7 @@ class EarlierBackupTest {
                         .isOne();
                 executeAll(
                         connection,
-                        formatRequest("timed:" + System.currentTimeMillis() + ":a", PAYMENT),
+                        formatRequest(BackupTest.createIdAfterRestoreFence(), PAYMENT),
                         END_REQUEST,
                         PAYMENT);
                 assertThat(readLong(connection, "SELECT count(*) FROM payments"))
@@ -53,23 +51,13 @@ class EarlierBackupTest {
     }
 
     @Test
-    void newPermanentIdsCommitOnceTheRetentionHasPassed() throws Exception {
-        try (TestCluster target = TestCluster.start(1, "outcome-retention-seconds=2");
-                Connection connection = target.connect()) {
-            restoreBackup("known-issues-0.2.0", target);
-            await().atMost(Duration.ofMinutes(2))
-                    .ignoreExceptionsMatching(
-                            failure -> failure instanceof SQLException error && "TM003".equals(error.getSQLState()))
-                    .untilAsserted(() -> executeAll(connection, formatRequest("new", PAYMENT)));
-            assertThat(lookUpStatus(connection, "new")).isEqualTo("committed");
-        }
-    }
-
-    @Test
     void idThatAnEarlierReleaseHasPurgedIsUnknownAndThenRefused() throws Exception {
         try (TestCluster target = TestCluster.start(1);
                 Connection connection = target.connect()) {
             restoreBackup("known-issues-0.3.0", target);
+            assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
+            assertRefusal(connection, formatRequest("new", PAYMENT), "TM003");
+            executeAll(connection, ACCEPT_PERMANENT_IDS);
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(lookUpStatus(connection, "payment")).isEqualTo("unknown");
                 assertRefusal(connection, formatRequest("payment", PAYMENT), "TM003");
@@ -89,7 +77,7 @@ class EarlierBackupTest {
         try (TestCluster target = TestCluster.start(1);
                 Connection connection = target.connect()) {
             restoreBackup("numbered-ids-0.4.0", target);
-            executeAll(connection, formatRequest("order", increment));
+            executeAll(connection, ACCEPT_PERMANENT_IDS, formatRequest("order", increment));
 
             for (String rest : List.of(increment, "SHOW ALL;" + increment, "BEGIN; TRUNCATE counters; SELECT 1")) {
                 assertRefusal(connection, formatRequest("order", increment + rest), "TM002");

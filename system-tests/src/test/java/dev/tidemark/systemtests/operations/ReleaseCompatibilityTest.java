@@ -11,7 +11,6 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
-import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
@@ -196,20 +195,11 @@ class ReleaseCompatibilityTest {
         files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("outcomes").resolve("0.3.0-result-rows.tar.gz"));
         try (TestCluster cluster = files.startCluster();
                 Connection connection = cluster.connect()) {
-            assertThat(resubmitRoute(connection, "routes", "routes", "*")).isEqualTo("1 Oslo Rome");
             assertThat(resubmitRoute(connection, "target", "changed_routes", "target"))
                     .isEqualTo("Rome");
-            assertThat(resubmitRoute(connection, "changed_routes", "changed_routes", "*"))
-                    .isEqualTo("TM001");
-            executeAll(
-                    connection,
-                    BackupTest.END_REQUEST,
-                    "DROP TABLE routes",
-                    "CREATE TABLE routes (id int, target text, origin text)");
-            assertThat(resubmitRoute(connection, "routes", "routes", "*")).isEqualTo("TM001");
-
-            String result = resubmitRoute(connection, "early_routes", "early_routes", "*");
-            ExpectedFailure.expectFailure("K161", () -> assertThat(result).isEqualTo("TM001"));
+            for (String name : List.of("routes", "changed_routes", "early_routes")) {
+                assertThat(resubmitRoute(connection, name, name, "*")).as(name).isEqualTo("TM001");
+            }
         }
     }
 
