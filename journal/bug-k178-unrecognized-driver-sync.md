@@ -31,7 +31,7 @@ session instead. `SplitRequestGuard`, its recognition of pgJDBC's statement name
 
 - **Wrong guess.** The first version opened a request only when the assignment itself failed. `ProtocolFuzzTest` showed that the result then depended on
   queueing: in `INSERT; SET id`, a failing INSERT is reported while SET runs if it was queued, and makes the session skip SET otherwise. `FailedAssignments`
-  therefore examines skipped statements too, up to a skipped BEGIN.
+  therefore examines skipped statements too, up to a skipped BEGIN. The simulation of the protocol then found the same gap in the rest of a simple Query.
 - **One rule fewer.** A block that `COMMIT; BEGIN` leaves open without a write kept the id only if the same pipeline had assigned it. It is as ambiguous as
   a Sync, so now it never does, and its write is refused. With that, the eight flags of `RequestId` became one enum.
 - **Kept.** A session's id still survives "cached plan must not change result type" for the same statement. Without it, asyncpg and pgJDBC would turn their silent repetition into 25P01.

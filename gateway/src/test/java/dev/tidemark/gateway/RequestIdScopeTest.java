@@ -132,6 +132,25 @@ class RequestIdScopeTest extends GatewayFixture {
         assertThat(coordinator.commits).endsWith("[7]");
     }
 
+    /** The argument of each format assigns an id. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "INSERT INTO t VALUES (998, 0); %s | true",
+                "SELECT missing_column; SELECT 1; %s | true",
+                "SELECT 1; %s; SELEC | true",
+                "SELECT 1; SELECT set_config('tidemark.request_id', missing_column, true) | true",
+                "SELECT missing_column; BEGIN; %s; COMMIT | false",
+                "BEGIN; %s; SELEC; COMMIT | false",
+                "BEGIN; %s; COMMIT; SELECT missing_column | false"
+            })
+    void failedQueryOpensRequestIfItsAssignmentWasOutsideBlock(String format, boolean opensRequest) {
+        assertThat(client.runQuery(format.formatted("SET LOCAL tidemark.request_id = 'a'")))
+                .matches(".*E\\(.*Z\\(I\\)");
+        assertThat(runScript("B1")).isEqualTo(opensRequest ? "E(25P01) Z(I)" : "C(INSERT 0 1) Z(I)");
+    }
+
     @Test
     void failedAssignmentWhoseNameIsParameterOpensRequest() {
         client.addParse("", "SELECT set_config($1, (1 % $2::int)::text, true)")

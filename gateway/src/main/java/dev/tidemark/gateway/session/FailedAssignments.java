@@ -1,8 +1,11 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.base.Splitter;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.settings.RequestScope;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.sql.syntax.ParsedStatement;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailedAssignments {
     private static final Pattern ASSIGNMENT = Pattern.compile(
-            "[^;]*?\\bset(_config\\W++|\\s++((local|session)\\s++)?\"?)tidemark\\W++request_id\\b",
-            Pattern.CASE_INSENSITIVE);
+            "\\bset(_config\\W++|\\s++((local|session)\\s++)?\"?)tidemark\\W++request_id\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern BEGIN = Pattern.compile("\\s*+(begin|start)\\b", Pattern.CASE_INSENSITIVE);
 
     private final RequestScope scope;
     private String currentText = "";
     private @Nullable Portal currentPortal;
+    private List<ParsedStatement> restOfQuery = List.of();
 
     /** Whether the rest of the failed pipeline was meant to run inside a block. */
     private boolean hasSkippedBegin;
@@ -34,6 +37,12 @@ final class FailedAssignments {
         currentText = text;
     }
 
+    /** Records the statements of a simple Query that have not run, starting with the one that is about to be planned. */
+    void setRestOfQuery(List<ParsedStatement> statements) {
+        currentText = "";
+        restOfQuery = statements;
+    }
+
     void setCurrentPortal(Portal portal) {
         currentText = portal.getStatement().getVisibleText();
         currentPortal = portal;
@@ -43,6 +52,7 @@ final class FailedAssignments {
     void clearStatement() {
         currentText = "";
         currentPortal = null;
+        restOfQuery = List.of();
         hasSkippedBegin = false;
     }
 
@@ -50,13 +60,17 @@ final class FailedAssignments {
         if (currentPortal != null && isAssignmentByParameter(currentPortal)) {
             scope.openRequest();
         }
-        skipStatement(currentText);
+        skipText(currentText);
+        restOfQuery.forEach(statement -> skipText(statement.text()));
     }
 
-    void skipStatement(String text) {
-        hasSkippedBegin |= BEGIN.matcher(text).lookingAt();
-        if (!hasSkippedBegin && ASSIGNMENT.matcher(text).lookingAt()) {
-            scope.openRequest();
+    /** {@code text} has several statements if it is a Query with a syntax error. */
+    void skipText(String text) {
+        for (String statement : Splitter.on(';').split(text)) {
+            hasSkippedBegin |= BEGIN.matcher(statement).lookingAt();
+            if (!hasSkippedBegin && ASSIGNMENT.matcher(statement).find()) {
+                scope.openRequest();
+            }
         }
     }
 

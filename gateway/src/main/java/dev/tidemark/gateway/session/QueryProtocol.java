@@ -67,6 +67,7 @@ final class QueryProtocol {
         store.removeStatement("");
         preparer.prepareQuery(
                 text,
+                assignments::setRestOfQuery,
                 (statement, last) -> executeSimple(statement, last ? Position.LAST_IN_QUERY : Position.INSIDE_QUERY));
     }
 
@@ -180,11 +181,11 @@ final class QueryProtocol {
     /** Call it for each message that an error outside a block makes the session skip. */
     void skipMessage(FrontendMessage message) {
         if (message instanceof FrontendMessage.Parse parse) {
-            assignments.skipStatement(parse.text());
+            assignments.skipText(parse.text());
         } else if (message instanceof FrontendMessage.Bind bind
                 && !bind.statementName().isEmpty()
                 && store.findStatement(bind.statementName()) instanceof PreparedStatement statement) {
-            assignments.skipStatement(statement.getVisibleText());
+            assignments.skipText(statement.getVisibleText());
         }
     }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +67,15 @@ final class StatementPreparer {
                 resources, estimate, () -> prepareAdmittedText(text, estimate.planBytes(), declaredOids));
     }
 
-    /** Passes {@code executor} each statement of a simple Query, and whether it is the last, once the one before it has started. */
-    void prepareQuery(String text, BiConsumer<PreparedStatement, Boolean> executor) {
+    /**
+     * Passes {@code executor} each statement of a simple Query, and whether it is the last, once the one before it has started.
+     *
+     * @param restListener receives the statements that have not started, before each of several is planned
+     */
+    void prepareQuery(
+            String text,
+            Consumer<List<ParsedStatement>> restListener,
+            BiConsumer<PreparedStatement, Boolean> executor) {
         PlanningMemory.Estimate estimate = PlanningMemory.estimate(text);
         List<ParsedStatement> statements = new ArrayList<>(0);
         PreparedStatement single = PlanningMemory.runAdmitted(resources, estimate, () -> {
@@ -87,6 +95,7 @@ final class StatementPreparer {
         resources.memory().reserveBytes(estimate.parseTreeBytes());
         try {
             for (int index = 0; index < statements.size(); index++) {
+                restListener.accept(statements.subList(index, statements.size()));
                 executor.accept(prepareStatement(statements.get(index), List.of()), index == statements.size() - 1);
             }
         } finally {
