@@ -45,7 +45,8 @@ class VersionPolicyTest {
                         : Map.of(1, ownReport, 2, createReport(other, maxVersion, ageMillis)),
                 0,
                 true,
-                FaultTolerance.NONE);
+                FaultTolerance.NONE,
+                OWN_VERSIONS.min());
 
         assertThat(VersionPolicy.computeTarget(OWN_VERSIONS, report)).isEqualTo(expectedVersion);
     }

@@ -153,7 +153,8 @@ public final class ClusterController {
                 log.getState().lastTimestamp(),
                 health.isAvailable(topology)
                         && createPlacement(registerNodes(topology), health).isBalanced(),
-                FaultTolerance.assess(topology, health, log.getReplicas()));
+                FaultTolerance.assess(topology, health, log.getReplicas()),
+                log.getState().catalog().clusterVersion());
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {

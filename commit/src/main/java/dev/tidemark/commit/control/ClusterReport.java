@@ -18,7 +18,8 @@ public record ClusterReport(
         Map<Integer, NodeReport> nodes,
         long lastTimestamp,
         boolean balanced,
-        FaultTolerance tolerance) {
+        FaultTolerance tolerance,
+        int clusterVersion) {
     /** The last heartbeat of a node and its age. */
     public record NodeReport(Heartbeat heartbeat, long ageMillis) {
         static final long LIVENESS_TIMEOUT_MILLIS = 2_000;

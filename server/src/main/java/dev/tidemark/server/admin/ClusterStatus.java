@@ -2,13 +2,19 @@ package dev.tidemark.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.tidemark.commit.control.ClusterReport;
+import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.VersionRange;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code cluster status}. The JSON names are an interface that scripts rely on.
  *
- * @param zoneFailuresSurvived null without a log leader
+ * @param zoneFailuresSurvived null without a log leader, like {@code clusterVersion}
+ * @param supportedVersions by the id of each node that is reporting to the leader
  */
 record ClusterStatus(
         List<NodeSummary> nodes,
         @JsonProperty("zone_failures_survived") @Nullable Integer zoneFailuresSurvived,
+        @JsonProperty("cluster_version") @Nullable Integer clusterVersion,
+        @JsonProperty("supported_versions") Map<Integer, VersionRange> supportedVersions,
         List<String> warnings) {
     /** With up to this many hosts, a partition's three replicas are on all of them, whatever their zones. */
     private static final int MAX_HOST_COUNT_WITHOUT_ZONES = 3;
@@ -28,10 +37,14 @@ record ClusterStatus(
     /** {@code report} is null if no log leader has answered. */
     static ClusterStatus create(List<NodeSummary> nodes, @Nullable ClusterReport report) {
         return report == null
-                ? new ClusterStatus(nodes, null, List.of())
+                ? new ClusterStatus(nodes, null, null, Map.of(), List.of())
                 : new ClusterStatus(
                         nodes,
                         report.tolerance().getZoneFailureCount(),
+                        report.clusterVersion(),
+                        new TreeMap<>(Maps.transformValues(
+                                Maps.filterValues(report.nodes(), NodeReport::isLive),
+                                node -> node.heartbeat().supportedVersions())),
                         listWarnings(report.topology(), report.tolerance()));
     }
 
@@ -50,7 +63,18 @@ record ClusterStatus(
     String formatText() {
         return NodeSummary.formatTable(nodes)
                 + (zoneFailuresSurvived == null ? "" : "zone failures survived: %d\n".formatted(zoneFailuresSurvived))
+                + formatVersions()
                 + warnings.stream().map("warning: %s\n"::formatted).collect(Collectors.joining());
+    }
+
+    private String formatVersions() {
+        Map<VersionRange, List<Integer>> nodeIdsByRange = supportedVersions.keySet().stream()
+                .collect(Collectors.groupingBy(supportedVersions::get, LinkedHashMap::new, Collectors.toList()));
+        return clusterVersion == null
+                ? ""
+                : nodeIdsByRange.entrySet().stream()
+                        .map(group -> "; nodes %s support %s".formatted(group.getValue(), group.getKey()))
+                        .collect(Collectors.joining("", "cluster version: " + clusterVersion, "\n"));
     }
 
     private static Stream<String> checkLogZones(Topology topology) {

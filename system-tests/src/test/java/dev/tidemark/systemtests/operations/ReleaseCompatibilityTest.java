@@ -152,6 +152,12 @@ class ReleaseCompatibilityTest {
             Catalog catalog = readCatalog(cluster);
             assertThat(catalog.clusterVersion()).isEqualTo(VersionRange.SUPPORTED.max());
             assertThat(catalog.views().values()).hasSize(50).noneMatch(ViewDefinition::isOutdated);
+            assertThat(cluster.runClusterCommand("status").getSuccessfulOutput())
+                    .contains("cluster version: %d; nodes [1] support %s"
+                            .formatted(catalog.clusterVersion(), VersionRange.SUPPORTED));
+            assertThat(cluster.runClusterCommand("status", "--json").getSuccessfulOutput())
+                    .containsIgnoringWhitespaces(
+                            "\"supported_versions\": {\"1\": {\"min\": " + VersionRange.SUPPORTED.min());
             try (Connection connection = cluster.connect()) {
                 assertThat(queryText(connection, "INSERT INTO rates (price) VALUES (1) RETURNING fee, cutoff"))
                         .isEqualTo("1.23 2027-01-01 00:00:00.25");
