@@ -26,8 +26,9 @@ public interface Environment {
     long allocateSequenceValue(int sequenceId);
 
     /** Returns a value for {@code row} above {@code lowerBound}, which is a value that it returned before or {@link Long#MIN_VALUE}. An
-     * environment that evaluates its statement again gives a row the same value each time, if that is above the bound. */
-    default long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
+     * environment that evaluates its statement again gives a row the same value each time, if that is above the bound.
+     * {@code expectedCount} is how many values the caller is about to ask for, including this one. */
+    default long allocateSequenceValue(int sequenceId, Row row, long lowerBound, long expectedCount) {
         return allocateSequenceValue(sequenceId);
     }
 

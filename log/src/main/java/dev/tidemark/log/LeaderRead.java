@@ -31,12 +31,20 @@ public record LeaderRead<Q, R>(Endpoint<Q, R> confirmed, Endpoint<Q, Unconfirmed
 
     /** Serves both endpoints. {@code reader} runs once the state machine of {@code log} is recent enough. */
     public void register(Transport transport, ReplicatedLog log, Function<Q, R> reader) {
-        transport.register(confirmed, request -> log.readLastTimestamp().thenApply(_ -> reader.apply(request)));
+        registerAsync(transport, log, request -> CompletableFuture.completedFuture(reader.apply(request)));
+    }
+
+    /** As {@link #register}, for a {@code reader} that may have to wait. */
+    public void registerAsync(Transport transport, ReplicatedLog log, Function<Q, CompletableFuture<R>> reader) {
+        transport.register(confirmed, request -> log.readLastTimestamp().thenCompose(_ -> reader.apply(request)));
         transport.register(unconfirmed, request -> readUnconfirmed(log, reader, request));
     }
 
-    private CompletableFuture<Unconfirmed<R>> readUnconfirmed(ReplicatedLog log, Function<Q, R> reader, Q request) {
-        return log.awaitAppliedCommits().thenApply(leadership -> new Unconfirmed<>(reader.apply(request), leadership));
+    private CompletableFuture<Unconfirmed<R>> readUnconfirmed(
+            ReplicatedLog log, Function<Q, CompletableFuture<R>> reader, Q request) {
+        return log.awaitAppliedCommits()
+                .thenCompose(
+                        leadership -> reader.apply(request).thenApply(value -> new Unconfirmed<>(value, leadership)));
     }
 
     private record UnconfirmedCodec<R>(Codec<R> valueCodec, Codec<Leadership> leadershipCodec)

@@ -29,6 +29,7 @@ public final class ExecutablePlan {
     private final @Nullable TableDefinition targetTable;
     private final boolean readsTables;
     private final Set<String> settingNames;
+    private final Set<Integer> sequenceIds;
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
     private final boolean callsSleep;
@@ -50,6 +51,7 @@ public final class ExecutablePlan {
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         readsTables = Plans.readsTables(plan.source());
         settingNames = Plans.collectSettings(plan.source());
+        sequenceIds = Plans.collectSequenceIds(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         writeStrategy = WriteStrategy.choose(plan, dataflow);
         callsSleep = Plans.callsSleep(plan.source());
@@ -96,6 +98,10 @@ public final class ExecutablePlan {
     /** Returns the settings that evaluation reads from the statement context. */
     public Set<String> getSettingNames() {
         return settingNames;
+    }
+
+    public boolean usesSequence(int sequenceId) {
+        return sequenceIds.contains(sequenceId);
     }
 
     public WriteStrategy getWriteStrategy() {

@@ -129,18 +129,19 @@ final class StatementInputs {
 
         @Override
         public long allocateSequenceValue(int sequenceId) {
-            return host.allocateSequenceValue(sequenceId);
+            return host.allocateSequenceValue(sequenceId, 1);
         }
 
         @Override
-        public long allocateSequenceValue(int sequenceId, Row row, long lowerBound) {
+        public long allocateSequenceValue(int sequenceId, Row row, long lowerBound, long expectedCount) {
             if (!mayRepeat.getAsBoolean()) {
-                return allocateSequenceValue(sequenceId);
+                return host.allocateSequenceValue(sequenceId, expectedCount);
             }
             DrawnValue drawn =
                     earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode(), lowerBound);
             if (drawn == null) {
-                drawn = new DrawnValue(sequenceId, row.hashCode(), allocateSequenceValue(sequenceId));
+                drawn = new DrawnValue(
+                        sequenceId, row.hashCode(), host.allocateSequenceValue(sequenceId, expectedCount));
                 sequenceValues.add(drawn);
             }
             return drawn.value();

@@ -51,7 +51,8 @@ public interface TransactionHost {
     /** As {@link dev.tidemark.dataflow.Environment#reportFanOut}. */
     default void reportFanOut(FanOut fanOut) {}
 
-    long allocateSequenceValue(int sequenceId);
+    /** {@code expectedCount} is how many values the statement is about to take, including this one. */
+    long allocateSequenceValue(int sequenceId, long expectedCount);
 
     List<Row> readSystemRelation(String name, Row arguments);
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param since the oldest timestamp that workers must keep readable
  * @param purgeTimestamp see {@link OutcomeHorizon}, as for {@code expiryTimestamp}, {@code restoreTimestamp}, {@code maxEarlyIdTime},
  *     {@code outcomeGapTimestamp} and {@code acceptedGapTimestamp}
- * @param sequences how many values of each sequence have been handed out
+ * @param sequences how many values of each sequence have been reserved
  * @param fencedSessionIds the sessions that may not write any more, oldest first
  * @param servedMillis for how long the cluster has served clients, which is the clock of all retentions
  * @param fencedSessionStart no session that started before this timestamp may write; this stands for the fences that

@@ -95,7 +95,7 @@ public sealed interface ControlRecord {
     @Tag(0xFE6FDF0F)
     record StageDropped(long stageId) implements ControlRecord {}
 
-    /** Notes that {@code allocatedCount} values of the sequence have been handed out in all. */
+    /** Notes that {@code allocatedCount} values of the sequence have been reserved in all. */
     @Tag(0xA2638894)
     record SequenceAdvanced(int sequenceId, long allocatedCount) implements ControlRecord {}
 

@@ -59,7 +59,7 @@ public sealed interface SequencerRequest
             long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart)
             implements SequencerRequest {}
 
-    /** Hands out the next {@code count} values of a sequence. The value of the response is the first of them. */
+    /** Reserves the next {@code count} values of a sequence for the leader's allocator. The value of the response is the first of them. */
     @Tag(0x71AED8E8)
     record AllocateSequence(int sequenceId, int count) implements SequencerRequest {}
 

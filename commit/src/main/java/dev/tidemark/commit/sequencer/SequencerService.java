@@ -5,6 +5,7 @@ import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequenceProtocol;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -65,6 +66,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable ReplicatedLog log;
     private volatile @Nullable Epoch epoch;
+    private volatile @Nullable SequenceAllocator sequences;
     private volatile boolean closed;
 
     private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
@@ -86,6 +88,12 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         transport.register(SequencerProtocol.SUBMIT, this::submitRequest);
         transport.register(SequencerProtocol.SUBMIT_FROM_GATEWAY, this::submitGatewayRequest);
         SequencerProtocol.READ_STATE.register(transport, replicatedLog, this::readState);
+        SequenceProtocol.ALLOCATE_VALUES.registerAsync(
+                transport,
+                replicatedLog,
+                request -> sequences instanceof SequenceAllocator allocator
+                        ? allocator.allocateValues(request)
+                        : CompletableFuture.failedFuture(LeaderClient.createNotLeaderError()));
         transport.register(SequencerProtocol.GET_CONTENDED_KEYS, _ -> {
             Epoch current = epoch;
             return current == null
@@ -139,12 +147,16 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 lastTimestamp,
                 getState().lastTimestamp());
         leadingTerm = term;
+        sequences = new SequenceAllocator(this::submitRequest, SequencerClock.SYSTEM);
         LockSupport.unpark(thread);
     }
 
     @Override
     public void stopLeading() {
         leadingTerm = NOT_LEADING;
+        if (sequences instanceof SequenceAllocator allocator) {
+            allocator.close();
+        }
         LockSupport.unpark(thread);
     }
 

@@ -42,7 +42,12 @@ final class TailHost implements TransactionHost, DataSource {
 
     /** Returns the environment of a dataflow that only consumes changes. */
     Environment createEnvironment(StatementContext context) {
-        return new QueryEnvironment(this, context, cancellation, this::readSystemRelation, this::allocateSequenceValue);
+        return new QueryEnvironment(
+                this,
+                context,
+                cancellation,
+                this::readSystemRelation,
+                sequenceId -> allocateSequenceValue(sequenceId, 1));
     }
 
     @Override
@@ -83,7 +88,7 @@ final class TailHost implements TransactionHost, DataSource {
     }
 
     @Override
-    public long allocateSequenceValue(int sequenceId) {
+    public long allocateSequenceValue(int sequenceId, long expectedCount) {
         throw new TooLargeException();
     }
 

@@ -313,7 +313,7 @@ class LiveTransactionPropertyTest {
         }
 
         @Override
-        public long allocateSequenceValue(int sequenceId) {
+        public long allocateSequenceValue(int sequenceId, long expectedCount) {
             return database.allocateSequenceValue(sequenceId);
         }
 

@@ -90,6 +90,7 @@ record AscendingOrdinalNode(
     private final class AscendingOrdinalOperator implements Operator {
         private final Execution execution;
         private final Operator source;
+        private final PendingRowCounter pendingRows = new PendingRowCounter();
         private final ByteWriter keyWriter = new ByteWriter(32);
 
         /** In this order, the numbers ascend too. */
@@ -125,7 +126,9 @@ record AscendingOrdinalNode(
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             return execution.mapUpdates(
-                    OrdinalNode.splitMultiplicities(source.loadRows(keys, timestamp), inputWidth), (update, output) -> {
+                    pendingRows.countBatches(
+                            OrdinalNode.splitMultiplicities(source.loadRows(keys, timestamp), inputWidth)),
+                    (update, output) -> {
                         if (tryForwardError(update, output)) {
                             return;
                         }
@@ -135,7 +138,11 @@ record AscendingOrdinalNode(
                                     ? ++counter
                                     : execution
                                             .getEnvironment()
-                                            .allocateSequenceValue(sequenceId, update.row(), getLowerBound(row));
+                                            .allocateSequenceValue(
+                                                    sequenceId,
+                                                    update.row(),
+                                                    getLowerBound(row),
+                                                    pendingRows.takeRow());
                             output.add(addRow(row.withNumber(number)));
                             if (spilled == null && freeNumbers.isEmpty() && memory.shouldSpill()) {
                                 spillRows();

@@ -64,6 +64,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
     private final class OrdinalOperator implements Operator {
         private final Execution execution;
         private final Operator source;
+        private final PendingRowCounter pendingRows = new PendingRowCounter();
         private Map<Bytes, Occurrence> occurrences = new Object2ObjectOpenHashMap<>(0);
 
         /** The account of {@link #occurrences}, which {@link #spilled} replaces once they outgrow their memory. */
@@ -81,7 +82,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             return execution.mapUpdates(
-                    splitMultiplicities(source.loadRows(keys, timestamp), inputWidth), this::numberRows);
+                    pendingRows.countBatches(splitMultiplicities(source.loadRows(keys, timestamp), inputWidth)),
+                    this::numberRows);
         }
 
         @Override
@@ -90,7 +92,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
             return Cursors.defer(
                     changes,
                     () -> execution.mapUpdates(
-                            splitMultiplicities(UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth),
+                            pendingRows.countBatches(splitMultiplicities(
+                                    UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth)),
                             this::numberRows));
         }
 
@@ -115,7 +118,9 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         private long addOccurrence(Row row) {
             long ordinal = sequenceId == null
                     ? ++counter
-                    : execution.getEnvironment().allocateSequenceValue(sequenceId, row, Long.MIN_VALUE);
+                    : execution
+                            .getEnvironment()
+                            .allocateSequenceValue(sequenceId, row, Long.MIN_VALUE, pendingRows.takeRow());
             if (spilled != null) {
                 spilled.addOrdinal(row, ordinal);
             } else if (execution.isLive()) {

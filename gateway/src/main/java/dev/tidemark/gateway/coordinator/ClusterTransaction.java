@@ -172,7 +172,7 @@ final class ClusterTransaction implements Transaction, LockAcquisition.Host {
                 statement.context(),
                 cancellation,
                 state.getOptions().systemRelations(),
-                sequenceId -> services.sequences().allocateValue(sequenceId, cancellation),
+                sequenceId -> services.sequences().allocateBlock(sequenceId, 1, cancellation),
                 state.getLimits());
         return QueryCursor.open(plan, environment, statement.selectReadTimestamp(getReadTimestamp()), query);
     }

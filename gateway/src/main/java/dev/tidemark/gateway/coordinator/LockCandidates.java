@@ -71,7 +71,7 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
                                 context,
                                 workspace.getCancellation(),
                                 workspace::readSystemRelation,
-                                workspace::allocateSequenceValue,
+                                sequenceId -> workspace.allocateSequenceValue(sequenceId, 1),
                                 workspace.getDataflowLimits());
                         return QueryCursor.open(plan.candidates(), environment, live.getTimestamp(), null);
                     })

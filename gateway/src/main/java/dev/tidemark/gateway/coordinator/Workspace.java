@@ -80,6 +80,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Present while it holds the first updates back from a stage that is not open yet. */
     private @Nullable OverlapCheck overlapCheck;
 
+    private @Nullable SequenceBlocks sequenceBlocks;
+
     /** Ends an evaluation whose plans a catalog change has invalidated. */
     static final class PlanChangedException extends RuntimeException {
         PlanChangedException() {
@@ -152,6 +154,9 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     void add(Statement statement) {
+        if (sequenceBlocks != null) {
+            sequenceBlocks.discardUnusedValues();
+        }
         statements.add(statement);
         try {
             live.add(LiveStatement.create(
@@ -448,8 +453,11 @@ final class Workspace implements TransactionHost, AutoCloseable {
     }
 
     @Override
-    public long allocateSequenceValue(int sequenceId) {
-        return services.sequences().allocateValue(sequenceId, getCancellation());
+    public long allocateSequenceValue(int sequenceId, long expectedCount) {
+        if (sequenceBlocks == null) {
+            sequenceBlocks = new SequenceBlocks(services.sequences(), live);
+        }
+        return sequenceBlocks.allocateValue(sequenceId, expectedCount, getCancellation());
     }
 
     @Override
@@ -489,6 +497,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         IntPredicate isUnchanged = tableId -> live.hasSameColumns(tableId, catalog);
         if (!IntStream.range(0, statements.size()).allMatch(index -> isStillValid(index, catalog))
                 || !dependencies.areValid(catalog)
+                || (sequenceBlocks != null && !sequenceBlocks.areValid(catalog))
                 || !stagedTableIds.intStream().allMatch(isUnchanged)
                 || !live.listStreamedReads().stream()
                         .mapToInt(ReadSpec::tableId)

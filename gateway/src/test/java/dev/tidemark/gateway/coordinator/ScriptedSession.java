@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -28,28 +29,46 @@ final class ScriptedSession {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
 
-    final SimulatedPlatform platform = new SimulatedPlatform(1);
-    final SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+    final SimulatedPlatform platform;
+    final SimulatedCluster cluster;
     final Services services;
 
     private final ClusterCoordinator coordinator;
     private final SimulatedClient administrator;
     private final Map<PlanKey, CachedPlan> plans = new HashMap<>();
-    private long transactionCount;
+    private final AtomicLong transactionCount;
 
     private record PlanKey(String sql, long catalogVersion) {}
 
     private record CachedPlan(PlannedStatement planned, ExecutablePlan executable) {}
 
-    private ScriptedSession(RequestLimits limits) {
+    private ScriptedSession(RequestLimits limits, long seed) {
+        platform = new SimulatedPlatform(seed);
+        cluster = new SimulatedCluster(platform, 1 << 20);
+        transactionCount = new AtomicLong();
         services = Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster);
         coordinator = new ClusterCoordinator(services);
         administrator = new SimulatedClient("administrator", platform, cluster, limits, new SimulatedHistory());
     }
 
+    /** Creates another session on the cluster of {@code first}, through {@code gateway}. */
+    ScriptedSession(ScriptedSession first, SimulatedGateway gateway) {
+        platform = first.platform;
+        cluster = first.cluster;
+        transactionCount = first.transactionCount;
+        services = first.services;
+        coordinator = gateway.createCoordinator();
+        administrator = first.administrator;
+        coordinator.refreshCatalog(new Cancellation());
+    }
+
     /** Runs {@code script} in simulated time, and then the background work that it has started. */
     static void runScript(RequestLimits limits, Consumer<ScriptedSession> script) {
-        ScriptedSession session = new ScriptedSession(limits);
+        runScript(limits, 1, script);
+    }
+
+    static void runScript(RequestLimits limits, long seed, Consumer<ScriptedSession> script) {
+        ScriptedSession session = new ScriptedSession(limits, seed);
         session.platform.runInBackground(() -> script.accept(session));
         session.platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
     }
@@ -122,7 +141,9 @@ final class ScriptedSession {
                 .toList();
         try (transaction) {
             return transaction.commit(
-                    steps, new TransactionId.Request("transaction" + ++transactionCount), new Cancellation());
+                    steps,
+                    new TransactionId.Request("transaction" + transactionCount.incrementAndGet()),
+                    new Cancellation());
         } catch (SqlException e) {
             return new CommitReport(
                     List.of(),

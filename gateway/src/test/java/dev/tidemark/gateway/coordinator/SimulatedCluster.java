@@ -8,6 +8,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.SequenceProtocol;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -59,6 +60,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
     private AppliedState applied;
     private Sequencer sequencer;
+    private final SimulatedSequences sequences;
     private double faultProbability;
     private long workerDelayNanos;
     private final Set<Bytes> leasedKeys = new HashSet<>();
@@ -83,6 +85,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         applied = new AppliedState(ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
                 new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2))))));
         sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        sequences = new SimulatedSequences(platform, this::submit, this);
         tick();
     }
 
@@ -126,6 +129,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         return refillCount;
     }
 
+    SimulatedSequences getSequences() {
+        return sequences;
+    }
+
     SimulatedStore getStore() {
         return store;
     }
@@ -155,6 +162,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     @Override
     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (request instanceof SequenceProtocol.Request) {
+            // The sessions of a gateway share this call, and any of them or the event loop may start it.
+            return startDelivery(
+                    endpoint, request, message -> sequences.serveCall(endpoint, (SequenceProtocol.Request) message));
+        }
         return deliver(endpoint, request, message -> switch (message) {
             case SequencerRequest submission -> submit(submission);
             case SequencerProtocol.StateRequest _ ->
@@ -215,9 +227,15 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         return store.validate((WorkerProtocol.ValidateStage) message);
     }
 
-    /** Passes both messages through their codecs, and suspends the caller until the call has ended. */
-    @SuppressWarnings("unchecked")
+    /** Suspends the caller until the call has ended. */
     private <Q, R> CompletableFuture<R> deliver(
+            Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+        return platform.suspendUntil(startDelivery(endpoint, request, handler));
+    }
+
+    /** Passes both messages through their codecs. */
+    @SuppressWarnings("unchecked")
+    private <Q, R> CompletableFuture<R> startDelivery(
             Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
         CompletableFuture<R> result = new CompletableFuture<>();
         Q message = endpoint.requestCodec().decode(endpoint.requestCodec().encode(request));
@@ -241,7 +259,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                                                 .decode(endpoint.responseCodec().encode((R) response)));
                                     }
                                 })));
-        return platform.suspendUntil(result);
+        return result;
     }
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
@@ -297,6 +315,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     /** The next leader has a prefix of the entries in flight, and their clients cannot tell which. */
     private void changeLeader() {
+        sequences.changeLeader();
         int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
         for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {
             if (survivingCount-- > 0) {

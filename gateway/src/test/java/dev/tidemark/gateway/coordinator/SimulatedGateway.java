@@ -50,7 +50,7 @@ final class SimulatedGateway {
                 own.leases(),
                 own.lockLeases(),
                 own.chooser(),
-                own.sequences(),
+                shared.sequences(),
                 own.sentPlans(),
                 shared.recentChanges(),
                 own.cheapPlans(),

@@ -83,6 +83,7 @@ alteration
     | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)?                         # dropColumn
     | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (USING expression)?          # setType
     | ALTER COLUMN? identifier RESTART (WITH? signedInteger)?                         # restartIdentity
+    | ALTER COLUMN? identifier SET CACHE signedInteger                                # setCache
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT)                # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL                                  # setNotNull
     | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename

@@ -44,9 +44,29 @@ public record ColumnDefinition(
         TO_FORMER_TYPE
     }
 
-    /** The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH. */
-    public record Numbering(long start, long firstValue, long increment) {
-        public static final Numbering DEFAULT = new Numbering(1, 1, 1);
+    /**
+     * The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH.
+     *
+     * @param cacheSize how many values a gateway takes in advance, or 0 for {@code CACHE 1}, which orders them between gateways
+     */
+    public record Numbering(
+            long start,
+            long firstValue,
+            long increment,
+            @Since(ClusterVersion.V0_5) long cacheSize) {
+        public static final Numbering DEFAULT = new Numbering(1, 1, 1, 1);
+
+        public Numbering {
+            cacheSize = cacheSize > 1 ? cacheSize : 0;
+        }
+
+        public Numbering withFirstValue(long value) {
+            return new Numbering(start, value, increment, cacheSize);
+        }
+
+        public Numbering withCacheSize(long size) {
+            return new Numbering(start, firstValue, increment, size);
+        }
     }
 
     public static ColumnDefinition of(String name, SqlType type) {

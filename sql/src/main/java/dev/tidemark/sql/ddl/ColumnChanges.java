@@ -22,9 +22,12 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for changing a column without rewriting its stored values. */
 final class ColumnChanges {
@@ -36,7 +39,46 @@ final class ColumnChanges {
     private ColumnChanges() {}
 
     /** Returns {@code column} as an identity column of the new sequence {@code sequenceId}. */
-    static ColumnDefinition setIdentity(
+    static ColumnDefinition setIdentity(ColumnDefinition column, int sequenceId, Definition.Identity identity) {
+        return setIdentity(
+                column,
+                sequenceId,
+                identity.generatedAlways(),
+                identity.serial(),
+                new ColumnDefinition.Numbering(
+                        identity.start(), identity.start(), identity.increment(), identity.cacheSize()));
+    }
+
+    /** Returns {@code column} with the new sequence {@code sequenceId}. A null {@code nextValue} stands for its start value. */
+    static ColumnDefinition restartIdentity(
+            TableDefinition table, ColumnDefinition column, int sequenceId, @Nullable Long nextValue) {
+        ColumnDefinition.Numbering old = requireNumbering(table, column);
+        return setIdentity(
+                column,
+                sequenceId,
+                column.generatedAlways(),
+                column.serial(),
+                old.withFirstValue(Objects.requireNonNullElse(nextValue, old.start())));
+    }
+
+    static ColumnDefinition setCache(TableDefinition table, ColumnDefinition column, long cacheSize) {
+        return column.withSequence(
+                column.sequenceId(),
+                column.generatedAlways(),
+                column.serial(),
+                requireNumbering(table, column).withCacheSize(cacheSize));
+    }
+
+    private static ColumnDefinition.Numbering requireNumbering(TableDefinition table, ColumnDefinition column) {
+        if (column.sequenceId() == null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is not an identity column");
+        }
+        return column.getNumbering();
+    }
+
+    private static ColumnDefinition setIdentity(
             ColumnDefinition column,
             int sequenceId,
             boolean generatedAlways,

@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +120,10 @@ final class TableEditor {
             case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
             case Definition.RestartIdentity restart ->
                 restartIdentity(RelationNames.getColumn(table, restart.columnName()), restart.nextValue());
+            case Definition.SetCache set ->
+                replaceColumn(
+                        RelationNames.getColumn(table, set.columnName()),
+                        column -> ColumnChanges.setCache(table, column, set.cacheSize()));
             case Definition.SetDefault set -> setDefault(set);
             case Definition.SetNotNull set ->
                 setNotNull(RelationNames.getColumn(table, set.columnName()), set.notNull());
@@ -197,14 +200,8 @@ final class TableEditor {
         }
         ColumnDefinition column =
                 ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
-        if (specification.identity()
-                instanceof Definition.Identity(boolean generatedAlways, boolean serial, long start, long increment)) {
-            return ColumnChanges.setIdentity(
-                    column,
-                    catalog.allocateId(),
-                    generatedAlways,
-                    serial,
-                    new ColumnDefinition.Numbering(start, start, increment));
+        if (specification.identity() instanceof Definition.Identity identity) {
+            return ColumnChanges.setIdentity(column, catalog.allocateId(), identity);
         }
         return specification.defaultValue() == null
                 ? column
@@ -284,19 +281,8 @@ final class TableEditor {
 
     /** The column gets a new sequence, so that no gateway uses a value that it has reserved from the old one. */
     private void restartIdentity(int position, @Nullable Long nextValue) {
-        ColumnDefinition column = table.columns().get(position);
-        if (column.sequenceId() == null) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is not an identity column");
-        }
-        ColumnDefinition.Numbering old = column.getNumbering();
-        ColumnDefinition.Numbering numbering = new ColumnDefinition.Numbering(
-                old.start(), Objects.requireNonNullElse(nextValue, old.start()), old.increment());
         replaceColumn(
-                position,
-                _ -> ColumnChanges.setIdentity(
-                        column, catalog.allocateId(), column.generatedAlways(), column.serial(), numbering));
+                position, column -> ColumnChanges.restartIdentity(table, column, catalog.allocateId(), nextValue));
     }
 
     private void appendColumn(ColumnDefinition column) {

@@ -201,11 +201,22 @@ final class DefinitionBuilder {
     private static Definition.Identity buildIdentity(ColumnConstraintContext context) {
         long start = 1;
         long increment = 1;
+        long cacheSize = 1;
         for (SqlParser.SequenceOptionContext option : context.sequenceOption()) {
             start = option.START() == null ? start : parseInteger(option.signedInteger());
             increment = option.INCREMENT() == null ? increment : parseInteger(option.signedInteger());
+            cacheSize = option.CACHE() == null ? cacheSize : parseCacheSize(option.signedInteger());
         }
-        return new Definition.Identity(context.ALWAYS() != null, false, start, increment);
+        return new Definition.Identity(context.ALWAYS() != null, false, start, increment, cacheSize);
+    }
+
+    private static long parseCacheSize(SqlParser.SignedIntegerContext context) {
+        long cacheSize = parseInteger(context);
+        if (cacheSize < 1) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "CACHE (" + cacheSize + ") must be greater than zero");
+        }
+        return cacheSize;
     }
 
     private static long parseInteger(SqlParser.SignedIntegerContext context) {
@@ -291,6 +302,8 @@ final class DefinitionBuilder {
                 new Definition.RestartIdentity(
                         Tokens.getName(restart.identifier()),
                         restart.signedInteger() == null ? null : parseInteger(restart.signedInteger()));
+            case SqlParser.SetCacheContext set ->
+                new Definition.SetCache(Tokens.getName(set.identifier()), parseCacheSize(set.signedInteger()));
             case SetDefaultContext set ->
                 new Definition.SetDefault(
                         Tokens.getName(set.identifier()), expressions.buildOptional(set.expression()));

@@ -17,8 +17,8 @@ final class SequenceTables {
         return List.of(
                 defineTable(
                         "pg_sequence",
-                        "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8",
-                        "seqmin int8=1, seqcache int8=1, seqcycle bool=f",
+                        "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqcache int8",
+                        "seqmin int8=1, seqcycle bool=f",
                         catalog -> listSequences(catalog).map(SequenceTables::describeSequence)),
                 defineTable(
                         "pg_depend",
@@ -39,7 +39,8 @@ final class SequenceTables {
                 column.type().getOid(),
                 column.getNumbering().start(),
                 column.getNumbering().increment(),
-                maxValue);
+                maxValue,
+                Math.max(1, column.getNumbering().cacheSize()));
     }
 
     private static @Nullable Object[] describeDependency(CatalogRelation.Sequence sequence) {

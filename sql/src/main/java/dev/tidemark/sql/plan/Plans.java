@@ -6,6 +6,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.Sleep;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,6 +79,16 @@ public final class Plans {
         Set<String> names = new TreeSet<>();
         visitExpressions(plan, expression -> names.addAll(Expressions.collectSettings(expression)));
         return names;
+    }
+
+    public static Set<Integer> collectSequenceIds(Plan plan) {
+        Set<Integer> sequenceIds = new HashSet<>();
+        visitNodes(plan, node -> {
+            if (node instanceof Plan.Ordinal ordinal && ordinal.sequenceId() != null) {
+                sequenceIds.add(ordinal.sequenceId());
+            }
+        });
+        return Set.copyOf(sequenceIds);
     }
 
     /** Refuses {@code plan} for {@code purpose}, which follows its changes, if its result can change without a write. */

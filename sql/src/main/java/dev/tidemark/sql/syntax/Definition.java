@@ -85,8 +85,8 @@ public sealed interface Definition extends StatementNode {
     }
 
     /** A column that takes its values from a sequence. It refuses explicit values if {@code generatedAlways}. */
-    record Identity(boolean generatedAlways, boolean serial, long start, long increment) {
-        public static final Identity SERIAL = new Identity(false, true, 1, 1);
+    record Identity(boolean generatedAlways, boolean serial, long start, long increment, long cacheSize) {
+        public static final Identity SERIAL = new Identity(false, true, 1, 1, 1);
     }
 
     record ColumnSpecification(
@@ -120,6 +120,8 @@ public sealed interface Definition extends StatementNode {
 
     /** A null {@code nextValue} stands for the column's start value. */
     record RestartIdentity(String columnName, @Nullable Long nextValue) implements Alteration {}
+
+    record SetCache(String columnName, long cacheSize) implements Alteration {}
 
     record SetDefault(String columnName, @Nullable ExpressionNode value) implements Alteration {}
 

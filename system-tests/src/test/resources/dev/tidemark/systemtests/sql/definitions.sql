@@ -126,3 +126,13 @@ SET timezone = 'UTC'
 INSERT INTO zoned VALUES (DEFAULT)
 INSERT INTO zoned VALUES ('2027-01-01 01:00')
 TABLE early
+CREATE TABLE bad (a int GENERATED ALWAYS AS IDENTITY (CACHE 0))
+CREATE TABLE cached (id int GENERATED ALWAYS AS IDENTITY (CACHE 20 START WITH 5), amount int)
+INSERT INTO cached (amount) VALUES (1), (2) RETURNING id
+ALTER TABLE cached ALTER id RESTART WITH 100
+SELECT seqcache, seqstart FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('cached', 'id')::regclass
+ALTER TABLE cached ALTER id SET CACHE -1
+ALTER TABLE cached ALTER amount SET CACHE 2
+ALTER TABLE cached ALTER missing SET CACHE 2
+ALTER TABLE cached ALTER COLUMN id SET CACHE 1
+SELECT seqcache, seqstart FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('cached', 'id')::regclass
