@@ -279,9 +279,9 @@ class ViewUpgradeTest {
         assertThat(findView(fixture, "plain").planningError()).contains("cannot be inferred");
     }
 
-    /** Nothing stored tells which column had the name {@code cost}. A fix also changes the plan of the last select list. */
+    /** Nothing stored tells which column had the name {@code cost}. A fix also changes the plans with a flag. */
     @ParameterizedTest
-    @ValueSource(strings = {"price", "*", "price, 'true'::text AS flag"})
+    @ValueSource(strings = {"price", "*", "price, 'true'::text AS flag", "id, 'true'::text AS flag"})
     void refusesASortByAColumnThatTheSelectListDoesNotName(String selectList) {
         String definition = "SELECT " + selectList + " FROM items";
         PlannerFixture fixture = createViews(definition).applyDdl(EXCHANGE_OF_NAMES);
