@@ -26,6 +26,7 @@ public record LogOptions(
         int snapshotIntervalSeconds,
         long maxUnwrittenBytes) {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
+    private static final int MIN_SEGMENTS_PER_DISK = 128;
     private static final int DEFAULT_SNAPSHOT_INTERVAL_SECONDS = 2;
     private static final long DEFAULT_MEMORY_BYTES = 128 << 20;
 
@@ -62,5 +63,17 @@ public record LogOptions(
                 DEFAULT_SEGMENT_BYTES,
                 DEFAULT_SNAPSHOT_INTERVAL_SECONDS,
                 Math.max(DEFAULT_MEMORY_BYTES, memoryBytes) / 2);
+    }
+
+    /** Returns these options with segments that are small enough for a disk of {@code diskBytes}, which also holds several spare ones. */
+    public LogOptions fitToDisk(long diskBytes) {
+        return new LogOptions(
+                directory,
+                initialReplicas,
+                seeds,
+                knownClusterId,
+                Math.clamp(diskBytes / MIN_SEGMENTS_PER_DISK, 1, segmentBytes),
+                snapshotIntervalSeconds,
+                maxUnwrittenBytes);
     }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.control.Heartbeat;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.transport.NodeAddress;
@@ -53,6 +54,7 @@ class VersionPolicyTest {
 
     private static NodeReport createReport(Topology.Node node, int maxVersion, long ageMillis) {
         return new NodeReport(
-                new Heartbeat(node, 1, 1, 0, List.of(), null, 0, new VersionRange(5, maxVersion)), ageMillis);
+                new Heartbeat(node, 1, 1, 0, List.of(), null, 0, new VersionRange(5, maxVersion), DiskReport.EMPTY),
+                ageMillis);
     }
 }

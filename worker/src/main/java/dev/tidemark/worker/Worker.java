@@ -1,7 +1,10 @@
 package dev.tidemark.worker;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.disk.DiskLimits;
+import dev.tidemark.commit.disk.WorkerUsage;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
@@ -11,6 +14,7 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.partition.SpaceMeter;
 import dev.tidemark.worker.read.FrontierWaiters;
 import dev.tidemark.worker.read.ReadService;
 import dev.tidemark.worker.read.ReplicaLookup;
@@ -21,6 +25,7 @@ import dev.tidemark.worker.replication.ReplicaSupervisor;
 import dev.tidemark.worker.replication.SharedFollower;
 import dev.tidemark.worker.replication.UnidentifiedReplicas;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RecordFile;
 import io.micrometer.core.instrument.Gauge;
@@ -49,6 +54,9 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements ReplicaLookup, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+    private static final long MAX_LOG_LAG_ON_FULL_DISK_MICROS = TimeUnit.SECONDS.toMicros(10);
+    /** The log retains the writes since the last checkpoint, which are about this much in 10 s of a bulk load. */
+    private static final long LOW_SPACE_ALLOWANCE_BYTES = 256 << 20;
 
     private final int nodeId;
     private final RecordFile<Topology> topologyFile;
@@ -80,8 +88,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         topologyFile = new RecordFile<>(directory.resolve("topology"), Codec.of(Topology.class));
         initialTopology = readStoredTopology(topologyFile);
         newestTopology = new AtomicReference<>(isDirectoryVerified ? initialTopology : Topology.UNINITIALIZED);
-        BackgroundPools pools =
-                new BackgroundPools(options.threadCount(), options.memoryBytes(), options.statementMemory());
+        BackgroundPools pools = new BackgroundPools(
+                options.threadCount(), options.memoryBytes(), options.statementMemory(), options.volume());
         EntryApplier applier = new EntryApplier(this::updateTopology, pools.getApplyPool());
         context = new ReplicaContext(
                 directory,
@@ -140,6 +148,29 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     /** Notes where each log replica ends. Each partition keeps a checkpoint from before each end. */
     public void updateLogTimestamps(Heartbeat.Response response) {
         logTimestamps.recordReport(response.term(), response.lastTimestamp(), response.logTimestampsByNodeId());
+    }
+
+    /** Measures the replicas without any I/O. */
+    public WorkerUsage measureUsage() {
+        long timestamp = supervisors.values().stream()
+                .flatMap(supervisor -> Stream.ofNullable(supervisor.findServingReplica()))
+                .mapToLong(PartitionReplica::getAppliedTimestamp)
+                .reduce(Long.MAX_VALUE, Math::min);
+        boolean isExhausted = supervisors.values().stream().anyMatch(ReplicaSupervisor::isOutOfSpace);
+        return SpaceMeter.measureReplicas(listOpenReplicas(), context.pools(), timestamp, isExhausted);
+    }
+
+    /** Adapts checkpoints and merges to the room that this worker has with its {@code usage}, and that the cluster has by its {@code limits}. */
+    public void updateDiskPressure(WorkerUsage usage, DiskLimits limits) {
+        DiskSpace space = context.pools().getDiskSpace();
+        long allowanceBytes = Math.min(limits.growthBytes(), space.getRoomBytes());
+        space.updatePressure(
+                limits.refusesGrowth()
+                        ? DiskSpace.Pressure.FULL
+                        : allowanceBytes < LOW_SPACE_ALLOWANCE_BYTES
+                                ? DiskSpace.Pressure.LOW_SPACE
+                                : DiskSpace.Pressure.NONE,
+                space.getWatermarks().getGrowthBytes(usage.mergeBytes(), usage.tableBytes()));
     }
 
     public List<PartitionStatus> getPartitionStatuses() {
@@ -201,8 +232,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();
-                Supplier<Map<Integer, Long>> source =
-                        () -> logTimestamps.getTimestampsFor(replica.getAppliedTimestamp());
+                Supplier<Map<Integer, Long>> source = () -> selectLogTimestamps(replica.getAppliedTimestamp());
                 replica.setLogTimestampSource(source);
                 Map<Integer, Long> logTimestampsByNodeId = source.get();
                 if (!logTimestampsByNodeId.isEmpty()) {
@@ -212,6 +242,18 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         } catch (Throwable e) {
             FailStop.halt("maintenance of " + context.directory() + " failed", e);
         }
+    }
+
+    /**
+     * Returns the ends of the log replicas for which a partition at {@code appliedTimestamp} retains checkpoints. On full disks it retains
+     * none for a replica that is down, because they would keep every deleted row.
+     */
+    private Map<Integer, Long> selectLogTimestamps(long appliedTimestamp) {
+        Map<Integer, Long> timestampsByNodeId = logTimestamps.getTimestampsFor(appliedTimestamp);
+        return context.pools().getDiskSpace().getPressure() == DiskSpace.Pressure.FULL
+                ? Maps.filterValues(
+                        timestampsByNodeId, timestamp -> appliedTimestamp - timestamp < MAX_LOG_LAG_ON_FULL_DISK_MICROS)
+                : timestampsByNodeId;
     }
 
     /** Stores the topology before acting on it, so that an older one in the replayed log never deletes a replica. */

@@ -59,6 +59,7 @@ class WorkerRecoveryTest {
     private final Transport client = network.startNode(getAddress(0));
     private final TestLog log = new TestLog(PARTITION_COUNT);
     private final Map<Integer, Worker> workers = new HashMap<>();
+    private final Map<Integer, TestVolume> volumes = new HashMap<>();
     private Topology topology = Topology.UNINITIALIZED;
 
     @TempDir
@@ -316,10 +317,19 @@ class WorkerRecoveryTest {
 
     private void startWorker(int nodeId) {
         var options = new WorkerOptions(
-                directory.resolve(Integer.toString(nodeId)), nodeId, 16 << 20, new MemoryPool(64 << 20), 1);
+                directory.resolve(Integer.toString(nodeId)),
+                getVolume(nodeId),
+                nodeId,
+                16 << 20,
+                new MemoryPool(64 << 20),
+                1);
         Worker worker = Worker.open(options, network.startNode(getAddress(nodeId)), log, new SimpleMeterRegistry());
         worker.updateTopology(topology);
         workers.put(nodeId, worker);
+    }
+
+    private TestVolume getVolume(int nodeId) {
+        return volumes.computeIfAbsent(nodeId, _ -> new TestVolume(directory.resolve(Integer.toString(nodeId))));
     }
 
     private void stopWorker(int nodeId) {

@@ -2,6 +2,8 @@ package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import dev.tidemark.commit.disk.DiskLimits;
+import dev.tidemark.commit.disk.DiskPolicy;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.ControlRecord.RetentionAdvanced;
 import dev.tidemark.commit.format.Topology;
@@ -73,6 +75,7 @@ public final class ClusterController {
     private boolean available;
     private FaultTolerance tolerance = FaultTolerance.NONE;
     private @Nullable PlacementPlan plan;
+    private @Nullable DiskLimits diskLimits;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
 
@@ -128,7 +131,8 @@ public final class ClusterController {
                 tolerance,
                 log.getReplicas().contains(heartbeat.node().address()),
                 collectLogTimestamps(topology, lastTimestamp),
-                log.getState().catalog().clusterVersion());
+                log.getState().catalog().clusterVersion(),
+                diskLimits);
     }
 
     /** The leader's own {@code lastTimestamp} is current, so a worker retains a checkpoint before this replica is truncated up to it. */
@@ -202,6 +206,8 @@ public final class ClusterController {
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
         truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;
         maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
+        DiskPolicy disks = new DiskPolicy(state.topology(), health.collectLiveDiskReports());
+        updateDiskLimits(disks, state.lastTimestamp(), health);
         if (mayChangeTopology) {
             advanceTopology(state.topology(), registered, health, required);
         }
@@ -213,9 +219,18 @@ public final class ClusterController {
             lastRetentionMillis = nowMillis;
             dropAbandonedStages(state, nowMillis);
             if (available && health.hasLiveGateway()) {
-                advanceRetention(state.servedMillis() + elapsedMillis, health, nowMillis);
+                advanceRetention(state.servedMillis() + elapsedMillis, health, disks.computeMinSince(), nowMillis);
             }
         }
+    }
+
+    private void updateDiskLimits(DiskPolicy disks, long lastTimestamp, NodeHealth health) {
+        DiskLimits limits = disks.computeLimits(
+                lastTimestamp - PartitionStatus.MAX_LAG_MICROS,
+                lastTimestamp,
+                diskLimits != null && diskLimits.refusesGrowth());
+        diskLimits =
+                limits.refusesGrowth() || health.leadingMillis() >= NodeReport.LIVENESS_TIMEOUT_MILLIS ? limits : null;
     }
 
     private void tickOrHalt() {
@@ -326,7 +341,7 @@ public final class ClusterController {
     }
 
     /** The serving time grows only if the proposal commits, so a leader without a majority adds nothing to it. */
-    private void advanceRetention(long servedMillis, NodeHealth health, long nowMillis) {
+    private void advanceRetention(long servedMillis, NodeHealth health, long minSince, long nowMillis) {
         holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
         long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
         for (NodeReport report : health.reports().values()) {
@@ -342,7 +357,8 @@ public final class ClusterController {
             oldestReadTimestamp = 0;
         }
         // A new leader does not know the holds until their owners have had time to renew them.
-        RetentionAdvanced next = retention.computeNext(servedMillis, clock.getWallMicros(), oldestReadTimestamp);
+        RetentionAdvanced next =
+                retention.computeNext(servedMillis, clock.getWallMicros(), oldestReadTimestamp, minSince);
         log.proposeRecord(
                 health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
                         ? new RetentionAdvanced(0, 0, next.expiryTimestamp(), servedMillis)

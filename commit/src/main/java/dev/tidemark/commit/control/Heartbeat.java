@@ -1,5 +1,7 @@
 package dev.tidemark.commit.control;
 
+import dev.tidemark.commit.disk.DiskLimits;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.VersionRange;
 import java.util.List;
@@ -25,7 +27,8 @@ public record Heartbeat(
         List<PartitionStatus> partitions,
         @Nullable GatewayStatus gateway,
         long logTimestamp,
-        VersionRange supportedVersions) {
+        VersionRange supportedVersions,
+        DiskReport disks) {
     public static final long INTERVAL_MILLIS = 200;
 
     /** Creates the heartbeat of a node of this release. */
@@ -36,7 +39,8 @@ public record Heartbeat(
             long reconciledTopologyVersion,
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
-            long logTimestamp) {
+            long logTimestamp,
+            DiskReport disks) {
         this(
                 node,
                 topologyVersion,
@@ -45,7 +49,8 @@ public record Heartbeat(
                 partitions,
                 gateway,
                 logTimestamp,
-                VersionRange.SUPPORTED);
+                VersionRange.SUPPORTED,
+                disks);
     }
 
     public Optional<PartitionStatus> findPartition(int partition) {
@@ -63,7 +68,8 @@ public record Heartbeat(
                 newPartitions,
                 gateway,
                 logTimestamp,
-                supportedVersions);
+                supportedVersions,
+                disks);
     }
 
     /**
@@ -75,6 +81,7 @@ public record Heartbeat(
      * @param available whether every partition has a serving replica
      * @param isLogReplica whether the node is a member of the Raft group
      * @param logTimestampsByNodeId the last {@link Heartbeat#logTimestamp} of each node with the log role, or 0 if this leader has none
+     * @param diskLimits null while a new leader may lack reports, so that the previous limits stay in effect
      */
     public record Response(
             String logId,
@@ -86,5 +93,6 @@ public record Heartbeat(
             FaultTolerance tolerance,
             boolean isLogReplica,
             Map<Integer, Long> logTimestampsByNodeId,
-            int clusterVersion) {}
+            int clusterVersion,
+            @Nullable DiskLimits diskLimits) {}
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.commit.control;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import java.time.Duration;
 import java.util.Map;
@@ -73,6 +75,12 @@ record NodeHealth(
                 .mapToLong(report -> report.heartbeat().workerTopologyVersion())
                 .max()
                 .orElse(0);
+    }
+
+    Map<Integer, DiskReport> collectLiveDiskReports() {
+        return Maps.transformValues(
+                Maps.filterValues(reports, NodeReport::isLive),
+                report -> report.heartbeat().disks());
     }
 
     boolean hasLiveGateway() {

@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 final class Retention {
     /** How long a read may keep history beyond the configured retention. */
     static final Duration MAX_READ_HOLD = Duration.ofMinutes(30);
+    /** Short statements keep their snapshots even on full disks. */
+    static final Duration MIN_HISTORY_AGE = Duration.ofSeconds(5);
 
     private final ControlOptions options;
     private final TreeMap<Long, Sample> samplesByServedMillis = new TreeMap<>();
@@ -40,8 +42,12 @@ final class Retention {
         }
     }
 
-    /** Returns the bounds at the serving time {@code servedMillis}. */
-    RetentionAdvanced computeNext(long servedMillis, long wallMicros, long oldestReadTimestamp) {
+    /**
+     * Returns the bounds at the serving time {@code servedMillis}.
+     *
+     * @param minSince the history before it exceeds its disk space, and is discarded despite the retention and all holds
+     */
+    RetentionAdvanced computeNext(long servedMillis, long wallMicros, long oldestReadTimestamp, long minSince) {
         long heldTimestamp = Math.max(
                 oldestReadTimestamp,
                 getSampleBefore(servedMillis, getMaxHistoryAge()).timestamp());
@@ -51,7 +57,9 @@ final class Retention {
         long expiryTimestamp = Math.min(
                 getSampleBefore(servedMillis, options.outcomeRetention()).timeMicros(),
                 wallMicros - TimeUnit.MICROSECONDS.convert(options.outcomeRetention()));
-        return new RetentionAdvanced(since, 0, expiryTimestamp, servedMillis);
+        long forcedSince = Math.min(
+                minSince, getSampleBefore(servedMillis, MIN_HISTORY_AGE).timestamp());
+        return new RetentionAdvanced(Math.max(since, forcedSince), 0, expiryTimestamp, servedMillis);
     }
 
     Duration getMaxHistoryAge() {

@@ -67,6 +67,16 @@ public final class EncodedChange {
         return Bytes.wrap(Arrays.copyOfRange(array, keyOffset, keyOffset + keyLength));
     }
 
+    /** Returns 0 if there is no old row. */
+    public int getOldRowLength() {
+        return oldRowLength;
+    }
+
+    /** Returns 0 if there is no new row. */
+    public int getNewRowLength() {
+        return newRowLength;
+    }
+
     public @Nullable Row readOldRow() {
         return readRow(oldRowOffset, oldRowLength);
     }

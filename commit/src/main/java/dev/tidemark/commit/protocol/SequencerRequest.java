@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
@@ -53,10 +54,16 @@ public sealed interface SequencerRequest
      * Appends chunks under one sequence number. Repeating it has no effect.
      *
      * @param isSecondPart whether they belong to the second of two transactions that the stage holds
+     * @param stageSize the size of the stage with these chunks
      */
     @Tag(0xA8EE250F)
     record AppendChunk(
-            long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart)
+            long stageId,
+            int sequence,
+            List<ChunkData> chunks,
+            List<ChunkReference> references,
+            boolean isSecondPart,
+            ChangeSize stageSize)
             implements SequencerRequest {}
 
     /** Reserves the next {@code count} values of a sequence for the leader's allocator. The value of the response is the first of them. */

@@ -38,7 +38,7 @@ final class EntryWriter {
     private static final long EARLY_ID_PERIOD_MICROS = 10_000_000;
 
     /** About what an outcome row takes besides its results. */
-    private static final int OUTCOME_BYTES = 96;
+    static final int OUTCOME_BYTES = 96;
 
     private final BatchBuilder builder;
     private final Tail tail;

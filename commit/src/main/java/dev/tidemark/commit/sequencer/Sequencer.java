@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.disk.DiskLimits;
+import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.Topology;
@@ -56,6 +58,7 @@ public final class Sequencer {
     private final CatalogReservation catalogReservation = new CatalogReservation(reservations::addResumable);
     private final RowLeases leases = new RowLeases();
     private final FoldQueue foldQueue = new FoldQueue();
+    private final DiskAdmission disks;
     private final StageCommitQueue stageCommits;
     private final LockManager locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
@@ -98,6 +101,7 @@ public final class Sequencer {
         tail = new Tail(state.lastTimestamp(), maxTailBytes);
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
+        disks = new DiskAdmission(entryWriter);
         stageCommits = new StageCommitQueue(clock);
         locks = new LockManager(lockHistory, tail, entryWriter, clock);
         lastDecayMicros = clock.getMonotonicMicros();
@@ -177,6 +181,10 @@ public final class Sequencer {
         Batch batch = entryWriter.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
         lastBatchMicros = batch == null ? lastBatchMicros : nowMicros;
         return batch;
+    }
+
+    public void updateDiskLimits(DiskLimits limits) {
+        disks.updateLimits(limits);
     }
 
     public boolean hasReservations() {
@@ -358,6 +366,9 @@ public final class Sequencer {
     /** Returns null if the request must wait for a reservation to end. */
     private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
         CommitRequest request = pending.request();
+        if (disks.checkCommit(request, result.effects()) instanceof SequencerResponse refusal) {
+            return refusal;
+        }
         if (leases.findConflict(request, result.effects()) instanceof SequencerResponse.RowLeased leased) {
             return leased;
         }
@@ -365,6 +376,7 @@ public final class Sequencer {
             return null;
         }
         List<Long> timestamps = entryWriter.appendTransactions(request, result);
+        disks.recordCommit(request, result.effects());
         if (reservations.isHeldBy(request)) {
             reservations.handOverReservation(request, result.hasChanges());
         }
@@ -452,8 +464,10 @@ public final class Sequencer {
             long since = entryWriter.getState().since();
             if (request.references().stream()
                     .anyMatch(reference -> reference.rows().timestamp() < since)) {
-                return createRefusal(
-                        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: the oldest readable timestamp is " + since);
+                return new SequencerResponse.Refused(HistoryUsage.createDiscardedError(since));
+            }
+            if (disks.admitChunk(request) instanceof SequencerResponse refusal) {
+                return refusal;
             }
             metrics.chunks().increment();
             long partId = request.isSecondPart()

@@ -2,6 +2,7 @@ package dev.tidemark.commit.sequencer;
 
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
@@ -67,6 +68,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private volatile @Nullable ReplicatedLog log;
     private volatile @Nullable Epoch epoch;
     private volatile @Nullable SequenceAllocator sequences;
+    private volatile DiskLimits diskLimits = DiskLimits.UNLIMITED;
     private volatile boolean closed;
 
     private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
@@ -111,6 +113,11 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     public boolean isLeading() {
         return leadingTerm != NOT_LEADING;
+    }
+
+    /** A follower keeps {@code limits} too, so that a change of leader admits nothing that the last one refused. */
+    public void setDiskLimits(DiskLimits limits) {
+        diskLimits = limits;
     }
 
     /** Appends {@code record}. The future fails unless it is known to be committed. */
@@ -241,6 +248,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 topologyVersion = topology.version();
                 current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);
             }
+            sequencer.updateDiskLimits(diskLimits);
             boolean hasOrdered = orderSubmissions(sequencer);
             hasOrdered |= sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
             long delayNanos = current.window().getDelayNanos(System.nanoTime());

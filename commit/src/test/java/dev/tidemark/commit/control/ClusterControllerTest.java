@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
@@ -89,8 +90,8 @@ class ClusterControllerTest {
     void refusesANodeThatReusesAnId() {
         SimulatedController cluster = startCluster(3, 3);
         Topology.Node duplicate = new Topology.Node(2, new NodeAddress("other", 1), EnumSet.allOf(Role.class));
-        assertThatThrownBy(
-                        () -> cluster.controller.acceptHeartbeat(new Heartbeat(duplicate, 0, 0, 0, List.of(), null, 0)))
+        assertThatThrownBy(() -> cluster.controller.acceptHeartbeat(
+                        new Heartbeat(duplicate, 0, 0, 0, List.of(), null, 0, DiskReport.EMPTY)))
                 .hasMessageContaining("id 2 belongs to the node at node:2");
     }
 

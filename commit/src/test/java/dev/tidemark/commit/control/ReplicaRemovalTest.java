@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.control.ControlProtocol.AssignRoles;
 import dev.tidemark.commit.control.SimulatedController.FakeNode;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.transport.NodeAddress;
@@ -110,8 +111,15 @@ class ReplicaRemovalTest {
         var status = new PartitionStatus(
                 partition, PartitionStatus.State.CATCHING_UP, lastTimestamp, lastTimestamp, lostVersion);
         cluster.hasMajority = false;
-        cluster.controller.acceptHeartbeat(
-                new Heartbeat(cluster.nodes.get(4).identity, 0, lostVersion, lostVersion, List.of(status), null, 0));
+        cluster.controller.acceptHeartbeat(new Heartbeat(
+                cluster.nodes.get(4).identity,
+                0,
+                lostVersion,
+                lostVersion,
+                List.of(status),
+                null,
+                0,
+                DiskReport.EMPTY));
 
         cluster.controller.tick();
 
@@ -131,8 +139,8 @@ class ReplicaRemovalTest {
         var status =
                 new PartitionStatus(partition, PartitionStatus.State.SERVING, lastTimestamp, lastTimestamp, version);
         cluster.hasMajority = false;
-        cluster.controller.acceptHeartbeat(
-                new Heartbeat(cluster.nodes.get(4).identity, version, version, version, List.of(status), null, 0));
+        cluster.controller.acceptHeartbeat(new Heartbeat(
+                cluster.nodes.get(4).identity, version, version, version, List.of(status), null, 0, DiskReport.EMPTY));
 
         cluster.controller.tick();
 

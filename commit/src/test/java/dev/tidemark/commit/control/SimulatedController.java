@@ -3,6 +3,7 @@ package dev.tidemark.commit.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
@@ -206,6 +207,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
 
         long lagMicros;
         private long lastProgressMillis;
+        DiskReport disks = DiskReport.EMPTY;
         private int topologyVersion;
         private final Map<Integer, Integer> stepsByPartition = new TreeMap<>();
         private final Queue<Heartbeat> heartbeatsInFlight = new ArrayDeque<>();
@@ -278,7 +280,8 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                     topologyVersion,
                     statuses,
                     hasGateway ? new GatewayStatus(stageIds, oldestReadTimestamp) : null,
-                    Math.min(state.lastTimestamp(), maxLogTimestamp)));
+                    Math.min(state.lastTimestamp(), maxLogTimestamp),
+                    disks));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
                 truncationTimestamp =
                         controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();

@@ -4,6 +4,7 @@ import static dev.tidemark.commit.sequencer.SequencerFixture.selectAll;
 import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
@@ -252,7 +253,8 @@ class SequencerTest {
                                 0,
                                 SequencerFixture.TABLE.id(),
                                 new RowReference(timestamp, List.of(0), keys, keys, 0, Bytes.EMPTY, 1, 0, 0))),
-                        false))
+                        false,
+                        ChangeSize.ZERO))
                 .getNow(null);
 
         assertThat(appender.apply(stageId - 1)).isInstanceOf(Refused.class);
@@ -495,7 +497,8 @@ class SequencerTest {
                 sequence,
                 List.of(new ChunkData(0, SequencerFixture.TABLE.id(), Bytes.EMPTY)),
                 List.of(),
-                false));
+                false,
+                ChangeSize.ZERO));
     }
 
     private static void assertResponse(RequestDraft request, Class<? extends SequencerResponse> expectedType) {

@@ -1,12 +1,15 @@
 package dev.tidemark.dataflow.sort;
 
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.disk.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -21,6 +24,10 @@ final class SpillFile implements AutoCloseable {
     private static final long MAX_FILE_BYTES = 32L << 30;
 
     private final FileChannel channel;
+    private final Volume volume = Volume.ofFileSystem(Path.of(System.getProperty("java.io.tmpdir")));
+    /** The file system may also hold the node's data. */
+    private final long minFreeBytes = volume.getWatermarks().getSpillBytes();
+
     private final AtomicLong sizeBytes = new AtomicLong();
 
     SpillFile() {
@@ -43,6 +50,11 @@ final class SpillFile implements AutoCloseable {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a sort, join, aggregate or result needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
+        }
+        if (volume.getFreeBytes() - length < minFreeBytes) {
+            throw SqlError.of(SqlState.DISK_FULL, "not enough disk space for the temporary file of a statement")
+                    .withHint("Free space in the gateway's java.io.tmpdir, or sort, join or return fewer rows.")
+                    .toException();
         }
         try {
             ByteBuffer buffer = ByteBuffer.wrap(block);

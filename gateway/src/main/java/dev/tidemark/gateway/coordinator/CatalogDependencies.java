@@ -102,6 +102,7 @@ public final class CatalogDependencies {
     static boolean isValidated(SqlError error) {
         return !error.state().isRetryable()
                 && error.state() != SqlState.QUERY_CANCELED
+                && error.state() != SqlState.DISK_FULL
                 && error.state() != SqlState.OUT_OF_MEMORY;
     }
 }

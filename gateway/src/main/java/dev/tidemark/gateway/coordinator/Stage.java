@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteExpansion;
+import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.Topology;
@@ -18,6 +19,8 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.catalog.Catalog;
@@ -89,6 +92,7 @@ final class Stage {
     private final List<ChunkReference> unsentReferences = new ArrayList<>();
     private final Set<Integer> unverifiedPartitions = new TreeSet<>();
     private @Nullable StagePreparation lastProgressCheck;
+    private ChangeSize size = ChangeSize.ZERO;
     private long uncheckedReferencedBytes;
     private volatile int chunkCount;
     private long chunkTimestamp;
@@ -167,6 +171,7 @@ final class Stage {
 
     private void addReference(ChunkReference reference) {
         unsentReferences.add(reference);
+        size = size.addReference(reference);
         unverifiedPartitions.add(reference.partition());
         if (sumReferencedBytes(unsentReferences) >= (long) REFERENCED_CHUNKS_PER_REQUEST * chunkBytes) {
             sendReferences();
@@ -350,8 +355,9 @@ final class Stage {
     }
 
     private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
+        size = size.addChunks(chunks);
         SequencerRequest.AppendChunk request =
-                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart);
+                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart, size);
         pendingChunks.add(new PendingChunk(
                 request,
                 sequencer.startCall(request),
@@ -380,15 +386,23 @@ final class Stage {
                 + services.throttle().getSendNanos(byteCount, nowNanos);
     }
 
+    /** A refusal for lack of disk space may be old, so the chunk is then sent once more. */
+    private SequencerResponse.Done finishChunk(PendingChunk chunk) {
+        try {
+            return sequencer.finishCall(chunk.call(), chunk.request(), cancellation.get());
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.DISK_FULL) {
+                throw e;
+            }
+            return sequencer.sendRequest(chunk.request(), cancellation.get());
+        }
+    }
+
     /** A window that is not 0 has room for one chunk of any size. */
     private void awaitChunks(long windowBytes) {
         while (windowBytes == 0 ? !pendingChunks.isEmpty() : pendingBytes > windowBytes && pendingChunks.size() > 1) {
             PendingChunk chunk = pendingChunks.element();
-            chunkTimestamp = Math.max(
-                    chunkTimestamp,
-                    sequencer
-                            .finishCall(chunk.call(), chunk.request(), cancellation.get())
-                            .timestamp());
+            chunkTimestamp = Math.max(chunkTimestamp, finishChunk(chunk).timestamp());
             pendingBytes -= pendingChunks.remove().sizeBytes();
             minLatencyNanos = Math.min(minLatencyNanos, services.platform().getNanos() - chunk.sendNanos());
         }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
@@ -435,8 +436,7 @@ final class WorkerCall implements AutoCloseable {
             failedNodeIds.add(attempt.nodeId);
             if (attempt.response instanceof WorkerProtocol.HistoryDiscarded(long since)) {
                 incapableNodeIds.add(attempt.nodeId);
-                permanentFailure = new SqlException(
-                        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: the oldest readable timestamp is " + since);
+                permanentFailure = HistoryUsage.createDiscardedError(since).toException();
             } else if (attempt.failure instanceof SqlException error && mayDependOnReplica(error)) {
                 incapableNodeIds.add(attempt.nodeId);
                 permanentFailure = error;

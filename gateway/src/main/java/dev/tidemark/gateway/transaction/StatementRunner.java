@@ -199,6 +199,7 @@ final class StatementRunner {
             unorderedWrites.addFailedWrite(write.digest().hashText(), error);
         } else if (error.state().isRetryable()
                 || error.state() == SqlState.OUT_OF_MEMORY
+                || error.state() == SqlState.DISK_FULL
                 || resources.activity().getCancellation().isCancelled()) {
             unorderedWrites.addFailedWrite(write.digest().getAsLong(), error);
         }

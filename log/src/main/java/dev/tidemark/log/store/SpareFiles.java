@@ -24,6 +24,9 @@ final class SpareFiles implements AutoCloseable {
 
     private static final int MIN_SPARE_COUNT = 1;
     private static final int MAX_SPARE_COUNT = 8;
+    /** With less free space, appends go to a file that grows, which is slower but takes only what they need. */
+    private static final int MIN_FREE_SEGMENT_COUNT = 4;
+
     private static final int FILL_CHUNK_BYTES = 512 << 10;
 
     /** Linux sizes a page-cache folio by the write that creates it, and each append later dirties a whole folio. */
@@ -57,7 +60,7 @@ final class SpareFiles implements AutoCloseable {
         }
     }
 
-    /** Blocks until a spare file exists. */
+    /** Blocks until a spare file exists, unless the disk is nearly full. */
     void prepareFirstFile() throws IOException {
         fillFile(Duration.ZERO);
     }
@@ -102,7 +105,9 @@ final class SpareFiles implements AutoCloseable {
     }
 
     private void fillFile(Duration pause) throws IOException {
-        if (isClosed || spares.size() >= MIN_SPARE_COUNT) {
+        if (isClosed
+                || spares.size() >= MIN_SPARE_COUNT
+                || directory.toFile().getUsableSpace() < (long) MIN_FREE_SEGMENT_COUNT * segmentBytes) {
             return;
         }
         Path file = createFile();

@@ -22,6 +22,7 @@ public record NodeSummary(
         String host,
         @JsonProperty("rpc_port") int rpcPort,
         @JsonProperty("http_port") @Nullable Integer httpPort,
+        @JsonProperty("free_disk_bytes") @Nullable Long freeDiskBytes,
         String detail,
         @JsonProperty("stale_commit_tables") List<String> staleCommitTables) {
     /** Describes a local node. {@code status} is null if it did not answer. */
@@ -39,6 +40,7 @@ public record NodeSummary(
                 config.address().host(),
                 config.address().port(),
                 config.httpAddress().port(),
+                status == null ? null : status.freeDiskBytes(),
                 status == null ? "" : status.detail(),
                 status == null ? List.of() : status.staleCommitTables());
     }
@@ -62,6 +64,7 @@ public record NodeSummary(
                     address.host(),
                     address.port(),
                     null,
+                    null,
                     "",
                     List.of());
         }
@@ -77,6 +80,7 @@ public record NodeSummary(
                 address.host(),
                 address.port(),
                 status.httpPort(),
+                status.freeDiskBytes(),
                 status.detail(),
                 status.staleCommitTables());
     }
@@ -86,7 +90,8 @@ public record NodeSummary(
     }
 
     static String formatTable(List<NodeSummary> nodes) {
-        TextTable table = new TextTable("ID", "STATE", "ROLES", "HOST", "SQL PORT", "PID", "ZONE", "DETAIL");
+        TextTable table =
+                new TextTable("ID", "STATE", "ROLES", "HOST", "SQL PORT", "PID", "ZONE", "FREE MIB", "DETAIL");
         nodes.forEach(node -> table.addRow(
                 node.id,
                 node.state.getLabel(),
@@ -95,6 +100,7 @@ public record NodeSummary(
                 node.sqlPort,
                 node.pid,
                 node.zone,
+                node.freeDiskBytes == null ? null : node.freeDiskBytes >> 20,
                 node.detail));
         return table.format() + formatStaleCommitWarning(nodes);
     }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone null if it is not set
  * @param security null only if the node listens on loopback
+ * @param maxDiskBytes 0 for no limit
  */
 public record NodeConfig(
         int id,
@@ -44,10 +45,12 @@ public record NodeConfig(
         Map<NodeAddress, NodeAddress> peerRoutes,
         @Nullable SecurityDirectory security,
         ControlOptions control,
+        long maxDiskBytes,
         int maxSessionCount,
         @Nullable Path pidFile) {
     private static final int MAX_PARTITION_COUNT = 1024;
     private static final int MAX_REPLICATION_FACTOR = 7;
+    private static final int MIN_DISK_MEGABYTES = 64;
     private static final Pattern ZONE_SYNTAX = Pattern.compile("[\\w.:/-]{1,255}");
 
     public static NodeConfig parse(Settings settings) {
@@ -75,6 +78,7 @@ public record NodeConfig(
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, last) -> last)),
                 securityPath == null ? null : new SecurityDirectory(securityPath),
                 parseControlOptions(settings),
+                parseMaxDiskBytes(settings),
                 settings.getNumber(NodeSetting.MAX_SESSIONS, 1, Integer.MAX_VALUE),
                 settings.findPath(NodeSetting.PID_FILE));
     }
@@ -126,6 +130,14 @@ public record NodeConfig(
                 settings.getSeconds(NodeSetting.WORKER_DOWN_SECONDS),
                 settings.getSeconds(NodeSetting.HISTORY_RETENTION_SECONDS),
                 settings.getSeconds(NodeSetting.OUTCOME_RETENTION_SECONDS));
+    }
+
+    private static long parseMaxDiskBytes(Settings settings) {
+        long megabytes = settings.getNumber(NodeSetting.MAX_DISK_MB, 0, Integer.MAX_VALUE);
+        if (megabytes > 0 && megabytes < MIN_DISK_MEGABYTES) {
+            throw settings.createError(NodeSetting.MAX_DISK_MB, "must be 0 or at least " + MIN_DISK_MEGABYTES);
+        }
+        return megabytes << 20;
     }
 
     private static void requireLoopback(Settings settings, NodeSetting setting) {

@@ -31,6 +31,7 @@ public enum NodeSetting {
     HISTORY_RETENTION_SECONDS("60", "how long past timestamps stay readable"),
     OUTCOME_RETENTION_SECONDS(
             "600", "for how much serving time timed request ids, session outcomes and result rows are kept"),
+    MAX_DISK_MB("0", "the most disk space that data-dir may take, or 0 for all of its file system"),
     MAX_SESSIONS("20000", "the most client sessions on this gateway"),
     PID_FILE("", "a file that holds the process id and is locked while the node runs");
 

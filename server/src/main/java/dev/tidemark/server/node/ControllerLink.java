@@ -5,6 +5,7 @@ import dev.tidemark.commit.control.FaultTolerance;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.log.LeaderClient;
@@ -117,7 +118,8 @@ final class ControllerLink {
             long reconciledTopologyVersion,
             List<PartitionStatus> partitions,
             @Nullable GatewayStatus gateway,
-            long logTimestamp) {
+            long logTimestamp,
+            DiskReport disks) {
         Topology.Node node = config.toTopologyNode();
         Heartbeat heartbeat = new Heartbeat(
                 node,
@@ -126,7 +128,8 @@ final class ControllerLink {
                 reconciledTopologyVersion,
                 partitions,
                 gateway,
-                logTimestamp);
+                logTimestamp,
+                disks);
         try {
             Heartbeat.Response response = leader.call(ControlProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT_MILLIS)
                     .join();

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** A node's locked data directory. An identity file ties it to one node of one cluster. */
 final class DataDirectory implements AutoCloseable {
+    static final String LOG_DIRECTORY_NAME = "log";
+    static final String WORKER_DIRECTORY_NAME = "worker";
     static final String REMEDY =
             "keep it, because it may be the only copy, and set 'data-dir' to a new directory to join without it";
 
@@ -70,11 +72,11 @@ final class DataDirectory implements AutoCloseable {
     }
 
     Path getLogDirectory() {
-        return path.resolve("log");
+        return path.resolve(LOG_DIRECTORY_NAME);
     }
 
     Path getWorkerDirectory() {
-        return path.resolve("worker");
+        return path.resolve(WORKER_DIRECTORY_NAME);
     }
 
     /** Returns {@link #getWorkerDirectory}, which then exists and is tied to the log if that is known. */

@@ -3,9 +3,11 @@ package dev.tidemark.server.node;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.ClusterController;
 import dev.tidemark.commit.control.ControlledLog;
+import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerService;
+import dev.tidemark.core.disk.Volume;
 import dev.tidemark.log.LogOptions;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.log.raft.RaftLog;
@@ -38,6 +40,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
             NodeConfig config,
             NodeBudget budget,
             DataDirectory directory,
+            Volume volume,
             Transport transport,
             MeterRegistry registry,
             Consumer<String> logIdListener)
@@ -47,11 +50,12 @@ final class LogRole implements ControlledLog, AutoCloseable {
         sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
         log = RaftLog.open(
                 new LogOptions(
-                        directory.getLogDirectory(),
-                        config.initialLogReplicas(),
-                        config.seeds(),
-                        directory.findLogId(),
-                        budget.logBytes()),
+                                directory.getLogDirectory(),
+                                config.initialLogReplicas(),
+                                config.seeds(),
+                                directory.findLogId(),
+                                budget.logBytes())
+                        .fitToDisk(volume.getTotalBytes()),
                 transport,
                 sequencer,
                 registry);
@@ -114,6 +118,10 @@ final class LogRole implements ControlledLog, AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> !PortProbe.isRefused(address, PROBE_TIMEOUT_MILLIS),
                 Thread.ofPlatform().name("port-probe").daemon()::start);
+    }
+
+    void setDiskLimits(DiskLimits limits) {
+        sequencer.setDiskLimits(limits);
     }
 
     void allowTruncation(long timestamp) {

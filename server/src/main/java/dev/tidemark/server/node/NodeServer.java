@@ -5,6 +5,7 @@ import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.disk.Volume;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ final class NodeServer implements AutoCloseable {
     private final ControllerLink controller;
     private final @Nullable LogRole log;
     private final @Nullable Worker worker;
+    private final DiskMonitor diskMonitor;
     private final QueryResources resources;
     private final @Nullable GatewayOptions gatewayOptions;
     private volatile @Nullable GatewayRole gateway;
@@ -57,6 +61,7 @@ final class NodeServer implements AutoCloseable {
     /** Starts all roles without waiting for other nodes. After a failure the process must exit. */
     NodeServer(NodeConfig config) throws IOException {
         this.config = config;
+        NodeDisks disks = new NodeDisks(config);
         if (config.pidFile() != null) {
             // Only the exit of the process releases this lock, so that whoever waits for it finds the ports unused.
             ProcessLock.acquireUntilExit(config.pidFile(), PID_FILE_TIMEOUT);
@@ -77,10 +82,14 @@ final class NodeServer implements AutoCloseable {
         });
         controller = new ControllerLink(config, transport);
         log = config.hasRole(Role.LOG)
-                ? register(new LogRole(config, budget, directory, transport, registry, this::adoptLogId))
+                ? register(new LogRole(
+                        config, budget, directory, disks.getLogVolume(), transport, registry, this::adoptLogId))
                 : null;
         resources = QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
-        worker = config.hasRole(Role.WORKER) ? register(openWorker(budget, resources.memory())) : null;
+        worker = config.hasRole(Role.WORKER)
+                ? register(openWorker(budget, disks.getWorkerVolume(), resources.memory()))
+                : null;
+        diskMonitor = register(new DiskMonitor(disks, log, worker, registry));
         gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config, this::getAcceptedLogId) : null;
         startHeartbeats();
         startGateway();
@@ -107,9 +116,10 @@ final class NodeServer implements AutoCloseable {
         LOGGER.info("node {} stopped", config.id());
     }
 
-    private Worker openWorker(NodeBudget budget, MemoryPool statementMemory) throws IOException {
+    private Worker openWorker(NodeBudget budget, Volume volume, MemoryPool statementMemory) throws IOException {
         WorkerOptions options = new WorkerOptions(
                 directory.prepareWorkerDirectory(),
+                volume,
                 config.id(),
                 budget.workerBytes(),
                 statementMemory,
@@ -163,9 +173,21 @@ final class NodeServer implements AutoCloseable {
                         () -> controller.getTolerance().stalledWorkers().size())
                 .description("The workers that count as down because they make no progress")
                 .register(registry);
+        TimeGauge.builder("tidemark.history.oldest.hold", this::getOldestHoldMicros, TimeUnit.MICROSECONDS)
+                .description(
+                        "The age of the oldest timestamp that a statement, transaction, subscription or view of this gateway keeps readable")
+                .register(registry);
         TimeGauge.builder("tidemark.worker.frontier.lag", () -> frontierLagMicros, TimeUnit.MICROSECONDS)
                 .description("How far the slowest partition replica of this node is behind the log")
                 .register(registry);
+    }
+
+    private long getOldestHoldMicros() {
+        GatewayRole running = gateway;
+        return running == null
+                ? 0
+                : Math.max(
+                        0, controller.getLastTimestamp() - running.getStatus().oldestReadTimestamp());
     }
 
     private void startHeartbeats() {
@@ -195,7 +217,8 @@ final class NodeServer implements AutoCloseable {
                 worker == null ? 0 : worker.getReconciledVersion(),
                 listPartitionStatuses(),
                 running == null ? null : running.getStatus(),
-                log == null ? 0 : log.getState().lastTimestamp());
+                log == null ? 0 : log.getState().lastTimestamp(),
+                diskMonitor.getReport());
         if (response == null) {
             if (logId != null && controller.findReplacementLogId(logId) instanceof String replacementLogId) {
                 directory.checkLogId(replacementLogId);
@@ -204,6 +227,9 @@ final class NodeServer implements AutoCloseable {
         }
         adoptLogId(response.logId());
         transport.requireVersion(response.clusterVersion());
+        if (response.diskLimits() != null) {
+            diskMonitor.adoptLimits(response.diskLimits());
+        }
         if (worker != null
                 && directory.verifyWorkerDirectory(
                         worker.getInitialTopology(),
@@ -291,11 +317,14 @@ final class NodeServer implements AutoCloseable {
                 config.zone(),
                 ProcessHandle.current().pid(),
                 state,
-                detail,
+                Stream.of(detail, diskMonitor.describeShortage())
+                        .filter(text -> !text.isEmpty())
+                        .collect(Collectors.joining("; ")),
                 log != null && log.isLeading(),
                 config.sqlPort(),
                 config.httpAddress().port(),
                 config.dataDirectory().toString(),
+                diskMonitor.findFreeBytes(),
                 listPartitionStatuses().stream()
                         .flatMap(status -> status.staleCommits().stream())
                         .filter(commit -> !commit.isTableDropped())

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles as configured
  * @param zone null if it is not set
- * @param detail what the node is waiting for, or empty
+ * @param detail what the node is waiting for or lacks, or empty
+ * @param freeDiskBytes of its fuller volume, or null if it stores nothing
  * @param staleCommitTables the existing tables in which a replica of this node has applied a stale commit
  */
 public record NodeStatus(
@@ -28,6 +29,7 @@ public record NodeStatus(
         int sqlPort,
         int httpPort,
         String dataDirectory,
+        @Nullable Long freeDiskBytes,
         List<String> staleCommitTables) {
     public static final Endpoint<Empty, NodeStatus> ENDPOINT =
             Endpoint.of("node.get-status", Lane.CONTROL, Empty.class, NodeStatus.class);

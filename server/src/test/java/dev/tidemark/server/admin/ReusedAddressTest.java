@@ -21,7 +21,7 @@ class ReusedAddressTest {
     @Test
     void drainedNodeDoesNotGetTheStatusOfItsSuccessor() {
         NodeStatus status = new NodeStatus(
-                5, SUCCESSOR.roles(), null, 1, NodeStatus.State.SERVING, "", false, 2, 3, "data", List.of());
+                5, SUCCESSOR.roles(), null, 1, NodeStatus.State.SERVING, "", false, 2, 3, "data", null, List.of());
 
         assertThat(NodeSummary.describeRemote(DRAINED, status).state()).isEqualTo(NodeStatus.State.REMOVED);
         assertThat(NodeSummary.describeRemote(SUCCESSOR, status).state()).isEqualTo(NodeStatus.State.SERVING);

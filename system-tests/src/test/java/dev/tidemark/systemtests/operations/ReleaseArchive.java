@@ -48,7 +48,8 @@ record ReleaseArchive(Path directory) {
     void packFiles(String name) throws IOException, InterruptedException {
         Path archive = ARCHIVE_DIRECTORY.resolve(name + ".tar.gz");
         Files.createDirectories(archive.getParent());
-        CommandResult.run(new ProcessBuilder("tar", "-czf", archive.toString(), "-C", directory.toString(), "."))
+        CommandResult.run(new ProcessBuilder(
+                        "tar", "-czf", archive.toString(), "--exclude=reserve", "-C", directory.toString(), "."))
                 .getSuccessfulOutput();
     }
 }

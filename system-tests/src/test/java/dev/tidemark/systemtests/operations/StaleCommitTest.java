@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
@@ -111,8 +112,8 @@ class StaleCommitTest {
                             .join())
                     .timestamp();
             long stageId = sender.apply(new SequencerRequest.OpenStage(0));
-            long timestamp =
-                    sender.apply(new SequencerRequest.AppendChunk(stageId, 0, List.of(chunk), List.of(), false));
+            long timestamp = sender.apply(
+                    new SequencerRequest.AppendChunk(stageId, 0, List.of(chunk), List.of(), false, ChangeSize.ZERO));
             client.proposeRecord(new ControlRecord.StageCommitted(stageId));
             return timestamp;
         }

@@ -1,6 +1,8 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.core.disk.Volume;
 import dev.tidemark.core.memory.MemoryPool;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.MergePacer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The threads and the memory limits that the replicas of one worker share. Each kind of task has its own pool, so that a
+ * The threads, the memory limits and the disk space that the replicas of one worker share. Each kind of task has its own pool, so that a
  * long merge never delays a staged commit or a checkpoint. The queues are bounded by their producers: one task per
  * layer, staged table or replica, and staged chunks by {@link #reserveChunkMemory}.
  */
@@ -42,15 +44,18 @@ public final class BackgroundPools implements AutoCloseable {
     final ExecutorService catchUps;
     final MergePacer mergePacer;
     final MemoryPool statementMemory;
+    private final DiskSpace diskSpace;
     private final long memoryBytes;
     private final int chunkMemoryBytes;
     private final Semaphore chunkMemory;
     private final AtomicLong unsortedBytes = new AtomicLong();
+    private final AtomicLong queuedChunkBytes = new AtomicLong();
     private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
     private volatile boolean hasForegroundLoad;
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
-    public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory) {
+    public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory, Volume volume) {
+        this.diskSpace = new DiskSpace(volume);
         this.statementMemory = statementMemory;
         int threadCount = limitThreadCount(processorCount, memoryBytes);
         this.apply = Executors.newFixedThreadPool(
@@ -72,6 +77,10 @@ public final class BackgroundPools implements AutoCloseable {
     /** Returns how many of {@code processorCount} threads of one pool the worker's {@code memoryBytes} suffice for. */
     public static int limitThreadCount(int processorCount, long memoryBytes) {
         return Math.min(processorCount, Math.clamp(memoryBytes / THREAD_MEMORY_BYTES, 2, Integer.MAX_VALUE));
+    }
+
+    public DiskSpace getDiskSpace() {
+        return diskSpace;
     }
 
     /** Returns the threads that apply a large entry to several replicas at once. */
@@ -136,6 +145,16 @@ public final class BackgroundPools implements AutoCloseable {
     /** Accounts for chunks that wait for their batch to fill, and returns whether all such chunks are within their share. */
     boolean addUnsortedBytes(long byteCount) {
         return unsortedBytes.addAndGet(byteCount) <= chunkMemoryBytes / 2;
+    }
+
+    /** Accounts for chunks that wait to be derived or are being sorted. */
+    void addQueuedChunkBytes(long byteCount) {
+        queuedChunkBytes.addAndGet(byteCount);
+    }
+
+    /** Returns the size of the applied chunks that are not in runs yet. */
+    long getUnwrittenChunkBytes() {
+        return unsortedBytes.get() + queuedChunkBytes.get();
     }
 
     /** Blocks while too many chunks wait to be sorted, and returns the action that releases the reservation. */

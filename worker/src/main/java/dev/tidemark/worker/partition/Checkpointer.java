@@ -3,6 +3,7 @@ package dev.tidemark.worker.partition;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
@@ -27,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 final class Checkpointer {
     /** The mean interval. Each is drawn at random around it, so that replicas do not write at the same moment. */
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-    /** The interval while a checkpoint would free much space or allow staged commits to be merged. */
+    /** The interval while space is low, or a checkpoint would free much of it or allow staged commits to be merged. */
     private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long MAX_GARBAGE_BYTES = 32 << 20;
@@ -99,7 +100,10 @@ final class Checkpointer {
         long garbageBytes = tasks.directory().getGarbageBytes();
         boolean hasNewStaleCommit =
                 tables.getStaleCommitCount() > durableManifest.staleCommits().size();
-        boolean isUrgent = committedStageCount > 0 || garbageBytes > MAX_GARBAGE_BYTES || hasNewStaleCommit;
+        boolean isUrgent = committedStageCount > 0
+                || garbageBytes > MAX_GARBAGE_BYTES
+                || hasNewStaleCommit
+                || tasks.pools().getDiskSpace().getPressure() != DiskSpace.Pressure.NONE;
         boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0 || hasNewStaleCommit;
         boolean isTimerDue = System.nanoTime() - lastStartNanos >= (isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos);
         if (hasChanged && (isTimerDue || isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES)) {
@@ -193,8 +197,16 @@ final class Checkpointer {
     }
 
     private void publishManifest(Manifest manifest) throws IOException {
-        for (long runId : manifest.collectRunIds()) {
-            Objects.requireNonNull(tasks.directory().findRun(runId)).sync(tasks.pools()::mayPaceCheckpoints);
+        List<Run> runs = manifest.collectRunIds().stream()
+                .map(runId -> Objects.requireNonNull(tasks.directory().findRun(runId)))
+                .toList();
+        tasks.pools()
+                .getDiskSpace()
+                .requireFreeBytes(
+                        tasks.directory().getPath(),
+                        runs.stream().mapToLong(Run::getUnwrittenBytes).sum());
+        for (Run run : runs) {
+            run.sync(tasks.pools()::mayPaceCheckpoints);
         }
         retainedCheckpoints.replaceManifest(manifest);
         durableManifest = manifest;

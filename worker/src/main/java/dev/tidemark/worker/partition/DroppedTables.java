@@ -43,6 +43,13 @@ final class DroppedTables {
         return keyspaces;
     }
 
+    void measureSpace(SpaceMeter meter) {
+        for (DroppedTable table : tables) {
+            meter.addDroppedKeyspace(table.rows(), table.dropTimestamp());
+            meter.addDroppedKeyspace(table.history(), table.dropTimestamp());
+        }
+    }
+
     private void releaseOldestTable() {
         DroppedTable oldest = tables.remove();
         oldest.rows().drop();

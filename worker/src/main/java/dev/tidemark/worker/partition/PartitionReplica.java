@@ -21,8 +21,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,16 +67,25 @@ public final class PartitionReplica implements AutoCloseable {
             throw new CorruptDataException(path, "it holds partition " + stored.partition());
         }
         Manifest manifest = ManifestUpgrade.upgradeManifest(stored, path);
-        RunDirectory directory = new RunDirectory(path, manifest.collectRunIds(), pools::getHeapRunLimitBytes);
+        RunDirectory directory =
+                new RunDirectory(path, manifest.collectRunIds(), pools::getHeapRunLimitBytes, pools.getDiskSpace());
         RetainedCheckpoints retained = new RetainedCheckpoints(path, manifest);
         directory.reserveIds(retained.collectRunIds());
         try {
             return new PartitionReplica(
-                    new ReplicaTasks(directory, pools, new CompletableFuture<>()), manifest, retained);
+                    new ReplicaTasks(directory, pools, new CompletableFuture<>(), new AtomicBoolean()),
+                    manifest,
+                    retained);
         } catch (CorruptDataException e) {
             directory.close();
             throw e;
         }
+    }
+
+    /** Deletes the runs in {@code path} that its checkpoint does not list. No replica may have it open. */
+    public static void deleteUnlistedRuns(Path path) throws IOException {
+        Manifest manifest = Manifest.getFile(path).read();
+        new RunDirectory(path, manifest == null ? Set.of() : manifest.collectRunIds(), () -> 0).close();
     }
 
     public int getPartition() {
@@ -111,9 +122,18 @@ public final class PartitionReplica implements AutoCloseable {
         return tables.getKeyspaces().values();
     }
 
-    /** Returns a future that completes with a description when stored data turns out to be corrupt. */
+    /** Returns a future that completes with a description when stored data turns out to be corrupt, or the disk is full. */
     public CompletableFuture<String> getFailure() {
         return tasks.failure();
+    }
+
+    /** Returns whether the replica has failed for lack of disk space. Its last checkpoint is then intact. */
+    public boolean isOutOfSpace() {
+        return tasks.isOutOfSpace().get();
+    }
+
+    void measureSpace(SpaceMeter meter) {
+        tables.measureSpace(meter);
     }
 
     /** Returns the table, or null if it has yet to be created. Throws {@link SqlException} if it has been dropped. */
@@ -169,6 +189,10 @@ public final class PartitionReplica implements AutoCloseable {
         }
         tables.startChecks(horizon.since(), entry.lastTimestamp());
         tables.rebuildDamagedTables(entry.lastTimestamp());
+        // These records arrive once a second.
+        if (controlRecords.stream().anyMatch(ControlRecord.RetentionAdvanced.class::isInstance)) {
+            tables.rebuildKeyspacesThatFit(entry.lastTimestamp());
+        }
         checkpointer.recordAppliedBytes(tables.finishEntry());
         if (!getFailure().isDone()) {
             appliedTimestamp = entry.lastTimestamp();

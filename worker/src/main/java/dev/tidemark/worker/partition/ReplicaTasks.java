@@ -3,6 +3,7 @@ package dev.tidemark.worker.partition;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskFullException;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.concurrent.Callable;
@@ -10,13 +11,17 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the background tasks of one replica, each under a pin of its directory. Corrupt data fails the replica; any other
- * failure, such as a full disk, stops the node.
+ * Runs the background tasks of one replica, each under a pin of its directory. Corrupt data or a full disk fails the
+ * replica; any other failure stops the node.
+ *
+ * @param isOutOfSpace set before {@code failure} completes for a full disk
  */
-record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure) {
+record ReplicaTasks(
+        RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure, AtomicBoolean isOutOfSpace) {
     /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
     <T> CompletableFuture<T> submitTask(Executor pool, Callable<T> task) {
         return submitTask(pool, directory.tryPin(), task);
@@ -46,7 +51,8 @@ record ReplicaTasks(RunDirectory directory, BackgroundPools pools, CompletableFu
                 result.complete(callPinned(pin, task));
             } catch (CancellationException _) {
                 result.cancel(false);
-            } catch (CorruptDataException e) {
+            } catch (CorruptDataException | DiskFullException e) {
+                isOutOfSpace.compareAndSet(false, e instanceof DiskFullException);
                 failure.complete(e.getMessage());
                 result.cancel(false);
             } catch (Throwable e) {

@@ -32,6 +32,8 @@ final class StagedTable {
 
     /** A reference takes no memory until a thread derives it. It reserves its size divided by this, which bounds the queue. */
     private static final int REFERENCE_MEMORY_DIVISOR = 8;
+    /** Merging batches only speeds reads up, and all partitions merge at about the same time. */
+    private static final int MERGE_ROOM_FACTOR = 16;
 
     private final ReplicaTasks tasks;
     private final List<CompletableFuture<DeltaBatch>> batches = new ArrayList<>();
@@ -66,6 +68,7 @@ final class StagedTable {
         ReferencedRows rows = new ReferencedRows(currentTable, reference);
         pendingReferences.add(rows);
         referencedBytes += rows.estimateBytes();
+        tasks.pools().addQueuedChunkBytes(rows.estimateBytes());
         sortIfFull(nextBatchBytes);
     }
 
@@ -126,6 +129,7 @@ final class StagedTable {
     private List<ReferencedRows> takePendingReferences() {
         List<ReferencedRows> references = List.copyOf(pendingReferences);
         pendingReferences.clear();
+        tasks.pools().addQueuedChunkBytes(-referencedBytes);
         referencedBytes = 0;
         return references;
     }
@@ -186,12 +190,17 @@ final class StagedTable {
         List<DeltaTarget> targets = listPreparedTargets();
         Runnable releaseMemory =
                 tasks.pools().reserveChunkMemory(pendingBytes + referencedBytes / REFERENCE_MEMORY_DIVISOR);
-        Executor pool = tasks.pools().getSortPool(pendingBytes + referencedBytes);
+        long batchBytes = pendingBytes + referencedBytes;
+        tasks.pools().addQueuedChunkBytes(batchBytes);
+        Executor pool = tasks.pools().getSortPool(batchBytes);
         List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
                 pool, () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
-        batch.whenComplete((_, _) -> releaseMemory.run());
+        batch.whenComplete((_, _) -> {
+            releaseMemory.run();
+            tasks.pools().addQueuedChunkBytes(-batchBytes);
+        });
         batches.add(batch);
         startMergeIfDue();
     }
@@ -216,14 +225,12 @@ final class StagedTable {
             return;
         }
         List<DeltaBatch> inputs = DeltaBatch.selectMergeInputs(listSortedBatches());
-        if (!inputs.isEmpty()) {
+        long inputBytes = inputs.stream().mapToLong(DeltaBatch::getByteCount).sum();
+        if (!inputs.isEmpty() && tasks.pools().getDiskSpace().getRoomBytes() >= MERGE_ROOM_FACTOR * inputBytes) {
             merging = true;
             List<DeltaTarget> targets = table.getDeltaTargets();
             tasks.executeTask(
-                    tasks.pools()
-                            .getMergePool(inputs.stream()
-                                    .mapToLong(DeltaBatch::getByteCount)
-                                    .sum()),
+                    tasks.pools().getMergePool(inputBytes),
                     () -> finishMerge(inputs, DeltaBatch.merge(tasks.directory(), targets, inputs)));
         }
     }

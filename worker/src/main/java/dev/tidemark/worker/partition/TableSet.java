@@ -89,6 +89,22 @@ final class TableSet {
                 .sum();
     }
 
+    void measureSpace(SpaceMeter meter) {
+        state.tables().values().forEach(meter::addTable);
+        droppedTables.measureSpace(meter);
+    }
+
+    /** Builds the derived keyspaces again that were abandoned for lack of disk space, if there is enough now. {@code timestamp} ends an entry. */
+    void rebuildKeyspacesThatFit(long timestamp) {
+        List<DerivedKeyspace> due = state.tables().values().stream()
+                .flatMap(table -> table.getDerivedKeyspaces().stream())
+                .filter(derived -> derived.getKeyspace().isRebuildDue())
+                .toList();
+        if (!due.isEmpty()) {
+            rebuildKeyspaces(due, timestamp);
+        }
+    }
+
     void releaseDroppedTables(long since) {
         droppedTables.releaseTables(since);
     }
@@ -149,13 +165,18 @@ final class TableSet {
         }
         Set<Integer> rebuiltIds = Set.copyOf(damagedTableIds);
         damagedTableIds.removeAll(rebuiltIds);
+        List<DerivedKeyspace> damaged = Maps.filterKeys(state.tables(), rebuiltIds::contains).values().stream()
+                .flatMap(table -> table.getDerivedKeyspaces().stream())
+                .toList();
+
+        rebuildKeyspaces(damaged, timestamp);
+    }
+
+    private void rebuildKeyspaces(List<DerivedKeyspace> replaced, long timestamp) {
         Map<Integer, Keyspace> retained = new HashMap<>(state.keyspaces());
-        for (StoredTable table :
-                Maps.filterKeys(state.tables(), rebuiltIds::contains).values()) {
-            for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
-                retained.remove(derived.getId());
-                updater.discardDeferredChanges(derived);
-            }
+        for (DerivedKeyspace derived : replaced) {
+            retained.remove(derived.getId());
+            updater.discardDeferredChanges(derived);
         }
         bindTables(getCatalog(), retained, Map.of(), timestamp);
     }

@@ -4,6 +4,8 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.Manifest;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskFullException;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
@@ -19,9 +21,19 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the checkpoint of one partition from a peer into a directory, on the calling thread. */
+/**
+ * Copies the checkpoint of one partition from a peer into {@code directory}, on the calling thread.
+ *
+ * @param obsoleteDirectory holds a checkpoint that the log does not continue. It is deleted only if the copy does not fit beside it.
+ */
 record CheckpointDownload(
-        Transport transport, int partition, Path directory, BooleanSupplier shouldStop, AtomicLong copiedBytes) {
+        Transport transport,
+        DiskSpace space,
+        int partition,
+        Path directory,
+        Path obsoleteDirectory,
+        BooleanSupplier shouldStop,
+        AtomicLong copiedBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long OPEN_TIMEOUT_MILLIS = 2_000;
     private static final long READ_TIMEOUT_MILLIS = 10_000;
@@ -31,6 +43,7 @@ record CheckpointDownload(
      *
      * @param startListener receives the timestamp of the checkpoint before its files are copied
      * @throws IOException if the local disk fails
+     * @throws DiskFullException if the checkpoint does not fit
      */
     boolean tryCopy(NodeAddress peer, long afterTimestamp, LongConsumer startListener) throws IOException {
         try {
@@ -41,8 +54,11 @@ record CheckpointDownload(
                 case CheckpointProtocol.Refused refused ->
                     LOGGER.debug("{} has no checkpoint of partition {}: {}", peer, partition, refused.reason());
                 case CheckpointProtocol.Offered offered -> {
-                    startListener.accept(offered.manifest().timestamp());
-                    copyCheckpoint(peer, offered);
+                    try {
+                        claimAndCopy(peer, offered, startListener);
+                    } finally {
+                        transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);
+                    }
                     return true;
                 }
             }
@@ -51,6 +67,22 @@ record CheckpointDownload(
         }
         Directories.deleteRecursively(directory);
         return false;
+    }
+
+    private void claimAndCopy(NodeAddress peer, CheckpointProtocol.Offered offered, LongConsumer startListener)
+            throws IOException {
+        if (!space.tryClaim(offered.byteCount(), true)) {
+            Directories.deleteAtomically(obsoleteDirectory, directory);
+            if (!space.tryClaim(offered.byteCount(), true)) {
+                throw new DiskFullException(directory, space.getFreeBytes(), null);
+            }
+        }
+        try {
+            startListener.accept(offered.manifest().timestamp());
+            copyCheckpoint(peer, offered);
+        } finally {
+            space.releaseClaim(offered.byteCount());
+        }
     }
 
     private void copyCheckpoint(NodeAddress peer, CheckpointProtocol.Offered offered) throws IOException {
@@ -69,8 +101,6 @@ record CheckpointDownload(
                     throw e;
                 }
             }
-        } finally {
-            transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);
         }
         Manifest.getFile(directory).write(offered.manifest());
     }
@@ -87,7 +117,8 @@ record CheckpointDownload(
                 part = transport
                         .call(peer, CheckpointProtocol.READ, request, READ_TIMEOUT_MILLIS)
                         .join();
-                output.write(part.data().getArray());
+                byte[] data = part.data().getArray();
+                space.runWrite(directory, data.length, () -> output.write(data));
                 offset += part.data().getLength();
                 copiedBytes.addAndGet(part.data().getLength());
             } while (offset < part.fileBytes());

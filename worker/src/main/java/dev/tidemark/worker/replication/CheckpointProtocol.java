@@ -30,7 +30,7 @@ final class CheckpointProtocol {
 
     /** A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while. */
     @Tag(0x972718D8)
-    record Offered(Lease lease, Manifest manifest) implements OpenResponse {}
+    record Offered(Lease lease, Manifest manifest, long byteCount) implements OpenResponse {}
 
     @Tag(0xFFF7353B)
     record Refused(String reason) implements OpenResponse {}

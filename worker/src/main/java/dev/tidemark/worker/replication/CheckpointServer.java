@@ -98,6 +98,7 @@ public final class CheckpointServer implements AutoCloseable {
             var lease = new CheckpointProtocol.Lease(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
             Path links = Files.createDirectory(directory.resolve(Long.toString(lease.id())));
             leases.put(lease, links);
+            long byteCount = 0;
             for (long runId : manifest.collectRunIds()) {
                 Path file = RunDirectory.getFile(replica.getDirectory().getPath(), runId);
                 if (Files.notExists(file)) {
@@ -106,8 +107,9 @@ public final class CheckpointServer implements AutoCloseable {
                     return new CheckpointProtocol.Refused("its checkpoint is damaged");
                 }
                 Files.createLink(RunDirectory.getFile(links, runId), file);
+                byteCount += Files.size(file);
             }
-            return new CheckpointProtocol.Offered(lease, manifest);
+            return new CheckpointProtocol.Offered(lease, manifest, byteCount);
         }
     }
 

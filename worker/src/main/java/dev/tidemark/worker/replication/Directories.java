@@ -18,6 +18,14 @@ final class Directories {
         }
     }
 
+    /** Deletes {@code directory} under the name {@code temporaryPath}, so that a crash leaves no part of it. */
+    static void deleteAtomically(Path directory, Path temporaryPath) throws IOException {
+        if (Files.exists(directory)) {
+            replaceDirectory(directory, temporaryPath);
+            deleteRecursively(temporaryPath);
+        }
+    }
+
     /** Renames {@code source} to {@code target} durably, after deleting {@code target}. */
     static void replaceDirectory(Path source, Path target) throws IOException {
         deleteRecursively(target);

@@ -10,6 +10,7 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -27,12 +29,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes one partition through its life cycle on a thread of its own: open the local checkpoint, replay the log, serve,
- * and start over from a peer's checkpoint if the data is corrupt or the log has been truncated past it.
+ * and start over from a peer's checkpoint if the data is corrupt or the log has been truncated past it. A replica that
+ * fills the disk starts over from its own checkpoint.
  */
 public final class ReplicaSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final String DIRECTORY_PREFIX = "partition-";
     private static final long COPY_RETRY_DELAY_MILLIS = 250;
+    private static final long MIN_SPACE_RETRY_DELAY_MILLIS = 250;
+    private static final long MAX_SPACE_RETRY_DELAY_MILLIS = 4_000;
 
     private final int partition;
     private final ReplicaContext context;
@@ -45,6 +50,12 @@ public final class ReplicaSupervisor {
     private final CompletableFuture<StopMode> stopRequest = new CompletableFuture<>();
     private final AtomicLong copiedBytes = new AtomicLong();
     private volatile Phase phase = new Phase(PartitionStatus.State.CATCHING_UP, null, 0);
+
+    private volatile boolean hasRunOutOfSpace;
+    /** The timestamp of the checkpoint when the replica last ran out of disk space. */
+    private volatile long outOfSpaceTimestamp;
+
+    private long spaceRetryDelayMillis;
 
     /** What happens to the data of a replica when it stops. */
     public enum StopMode {
@@ -115,6 +126,13 @@ public final class ReplicaSupervisor {
                 replica.listStaleCommits());
     }
 
+    /** Returns whether the replica has run out of disk space, and has not served with a later checkpoint since. */
+    public boolean isOutOfSpace() {
+        return hasRunOutOfSpace
+                && !(findServingReplica() instanceof PartitionReplica replica
+                        && replica.getDurableManifest().timestamp() > outOfSpaceTimestamp);
+    }
+
     /** Asks the thread to stop, and returns at once. */
     public void requestStop(StopMode mode) {
         stopRequest.complete(mode);
@@ -138,6 +156,9 @@ public final class ReplicaSupervisor {
                     LOGGER.error(
                             "partition {} will be recovered from the log or a peer: {}", partition, e.getMessage());
                     Directories.replaceDirectory(directory, corruptDirectory);
+                } catch (DiskFullException e) {
+                    Directories.deleteRecursively(incomingDirectory);
+                    waitForSpace(e.getMessage(), 0);
                 }
             }
             if (stopRequest.join() == StopMode.DELETE_DATA) {
@@ -164,18 +185,36 @@ public final class ReplicaSupervisor {
                 serveReads(replica);
             }
             phase = new Phase(PartitionStatus.State.COPYING, null, 0);
-            if (replica.getFailure().isDone()) {
+            if (replica.getFailure().isDone() && !replica.isOutOfSpace()) {
                 throw new CorruptDataException(directory, replica.getFailure().join());
             }
-            if (stopRequest.getNow(StopMode.DELETE_DATA) == StopMode.KEEP_DATA) {
+            if (stopRequest.getNow(StopMode.DELETE_DATA) == StopMode.KEEP_DATA && !replica.isOutOfSpace()) {
                 replica.writeCheckpoint();
             }
         }
-        if (refusal instanceof LogFeed.Batch.Diverged(long _, Bytes state)) {
+        if (replica.isOutOfSpace()) {
+            PartitionReplica.deleteUnlistedRuns(directory);
+            waitForSpace(
+                    replica.getFailure().join(), replica.getDurableManifest().timestamp());
+        } else if (refusal instanceof LogFeed.Batch.Diverged(long _, Bytes state)) {
             rollBackCheckpoint(ClusterState.decode(state), replay);
         } else if (!stopRequest.isDone() && !copyCheckpoint(replica.getAppliedTimestamp())) {
             Thread.sleep(COPY_RETRY_DELAY_MILLIS);
         }
+    }
+
+    private void waitForSpace(@Nullable String reason, long checkpointTimestamp) {
+        if (!hasRunOutOfSpace || checkpointTimestamp > outOfSpaceTimestamp) {
+            LOGGER.warn("partition {} does not serve until there is disk space: {}", partition, reason);
+            spaceRetryDelayMillis = MIN_SPACE_RETRY_DELAY_MILLIS;
+        }
+        outOfSpaceTimestamp = checkpointTimestamp;
+        hasRunOutOfSpace = true;
+        stopRequest
+                .copy()
+                .completeOnTimeout(StopMode.KEEP_DATA, spaceRetryDelayMillis, TimeUnit.MILLISECONDS)
+                .join();
+        spaceRetryDelayMillis = Math.min(2 * spaceRetryDelayMillis, MAX_SPACE_RETRY_DELAY_MILLIS);
     }
 
     private void rollBackCheckpoint(ClusterState survivingState, LogReplay replay) throws IOException {
@@ -218,7 +257,13 @@ public final class ReplicaSupervisor {
     /** The local checkpoint stays until its replacement is complete. */
     private boolean copyCheckpoint(long afterTimestamp) throws IOException {
         var download = new CheckpointDownload(
-                context.transport(), partition, incomingDirectory, stopRequest::isDone, copiedBytes);
+                context.transport(),
+                context.pools().getDiskSpace(),
+                partition,
+                incomingDirectory,
+                directory,
+                stopRequest::isDone,
+                copiedBytes);
         List<NodeAddress> peers = new ArrayList<>(context.peerLookup().apply(partition));
         Collections.shuffle(peers);
         for (NodeAddress peer : peers) {

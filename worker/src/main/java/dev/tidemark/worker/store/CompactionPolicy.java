@@ -12,6 +12,8 @@ final class CompactionPolicy {
     /** All layers are merged when at least one entry in this many can be discarded. */
     private static final int GARBAGE_RATIO = 4;
 
+    /** The ratio while disk space is low, when rewriting is cheaper than refusing writes. */
+    private static final int LOW_SPACE_GARBAGE_RATIO = 32;
     /** A deletion is large if it has at least one in this many entries, so a keyspace has at most this many. */
     private static final int LARGE_DELETION_RATIO = 8;
 
@@ -37,7 +39,11 @@ final class CompactionPolicy {
 
     /** Returns the inputs of the most useful merge, newest first, or an empty list. */
     static List<Layer> selectInputs(
-            List<Layer> stored, boolean endsWithOldest, KeyspaceOptions options, Horizon horizon) {
+            List<Layer> stored,
+            boolean endsWithOldest,
+            KeyspaceOptions options,
+            Horizon horizon,
+            DiskSpace.Pressure pressure) {
 
         if (stored.isEmpty() || options.isTimeOrdered()) {
             return selectSmallLayers(stored);
@@ -48,7 +54,7 @@ final class CompactionPolicy {
                 && isMostlyExpired(stored.getLast(), horizon.getDiscardTimestamp(options.retention()))) {
             return List.of(stored.getLast());
         }
-        if (endsWithOldest && hasExcessGarbage(stored, horizon)) {
+        if (endsWithOldest && hasExcessGarbage(stored, horizon, pressure)) {
             return stored;
         }
         long entryCount = stored.stream().mapToLong(Layer::getEntryCount).sum();
@@ -116,16 +122,31 @@ final class CompactionPolicy {
     }
 
     /** A full merge removes all that this counts, so the same layers are never merged twice for this reason. */
-    private static boolean hasExcessGarbage(List<Layer> stored, Horizon horizon) {
+    static boolean hasExcessGarbage(List<Layer> stored, Horizon horizon, DiskSpace.Pressure pressure) {
         long entryCount = 0;
         long discardableCount = 0;
         for (Layer layer : stored) {
             entryCount += layer.getEntryCount();
             if (layer.getMaxTimestamp() <= horizon.since()) {
-                discardableCount += countTombstones(layer);
+                boolean mayOverwrite = pressure == DiskSpace.Pressure.FULL && layer != stored.getLast();
+                discardableCount += mayOverwrite ? layer.getEntryCount() : countTombstones(layer);
             }
         }
-        return discardableCount > 0 && discardableCount * GARBAGE_RATIO >= entryCount;
+        int ratio = pressure == DiskSpace.Pressure.NONE ? GARBAGE_RATIO : LOW_SPACE_GARBAGE_RATIO;
+        return discardableCount > 0 && discardableCount * ratio >= entryCount;
+    }
+
+    /** Estimates the size of {@code layers} after a merge in which each tombstone up to {@code since} removes itself and one entry. */
+    static long estimateLiveBytes(List<Layer> layers, long since) {
+        long byteCount = 0;
+        long liveCount = 0;
+        double maxEntryBytes = 0;
+        for (Layer layer : layers) {
+            byteCount += layer.getByteCount();
+            liveCount += layer.getEntryCount() - (layer.getMaxTimestamp() <= since ? 2 * countTombstones(layer) : 0);
+            maxEntryBytes = Math.max(maxEntryBytes, (double) layer.getByteCount() / Math.max(1, layer.getEntryCount()));
+        }
+        return Math.clamp((long) (liveCount * maxEntryBytes), 0, byteCount);
     }
 
     private static boolean isMostlyExpired(Layer layer, long expiry) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Keyspace {
     private static final int MAX_STORED_LAYER_COUNT = 256;
     private static final int MAX_PACED_LAYER_COUNT = 12;
+    /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
+    private static final long MAX_SMALL_OUTPUT_BYTES = 1 << 20;
 
     private final RunDirectory directory;
     private final KeyspaceOptions options;
@@ -30,6 +32,7 @@ public final class Keyspace {
 
     private volatile Coverage coverage;
     private volatile boolean dropped;
+    private volatile long rebuildRoomBytes = Long.MAX_VALUE;
     private final DeletedRanges deletedRanges = new DeletedRanges(false);
     private final DeletedRanges deletedTails = new DeletedRanges(true);
 
@@ -135,6 +138,11 @@ public final class Keyspace {
                 .sum();
     }
 
+    /** Estimates the size of the stored layers once all deleted rows are discarded. */
+    public long estimateLiveBytes() {
+        return CompactionPolicy.estimateLiveBytes(getStoredLayers(), Long.MAX_VALUE);
+    }
+
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */
     public synchronized List<Layer> sealMemtable() {
         // An empty memtable is replaced too, because it would allocate for the load of its predecessor.
@@ -187,8 +195,18 @@ public final class Keyspace {
         coverage = coverage.finishCatchUp();
     }
 
-    /** Ends a build or catch-up without its result. The keyspace is never read or written again. */
-    public synchronized void abandon() {
+    /** Returns whether the keyspace was abandoned for lack of disk space, and a new one would now fit. */
+    public boolean isRebuildDue() {
+        return coverage.isAbandoned() && directory.getSpace().getRoomBytes() >= rebuildRoomBytes;
+    }
+
+    /**
+     * Ends a build or catch-up without its result. The keyspace is never read or written again.
+     *
+     * @param requiredRoomBytes the {@link DiskSpace#getRoomBytes} with which a new build may succeed, or {@link Long#MAX_VALUE}
+     */
+    public synchronized void abandon(long requiredRoomBytes) {
+        rebuildRoomBytes = requiredRoomBytes;
         coverage = Coverage.ABANDONED;
     }
 
@@ -242,13 +260,25 @@ public final class Keyspace {
                 .takeWhile(layer -> !mergingLayers.contains(layer))
                 .toList();
         boolean endsWithOldest = includesOldest && candidates.size() == adjacent.size();
-        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon);
+        DiskSpace.Pressure pressure = directory.getSpace().getPressure();
+        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure);
         if (inputs.isEmpty() && mergingLayers.isEmpty() && coverage.catchUp() == null) {
             inputs = scanCosts.selectInputs(adjacent);
         }
-        return inputs.isEmpty()
-                ? null
-                : createCompaction(inputs, endsWithOldest && inputs.getLast() == adjacent.getLast(), horizon);
+        if (inputs.isEmpty()) {
+            return null;
+        }
+        boolean discardsTombstones = endsWithOldest && inputs.getLast() == adjacent.getLast();
+        long outputBytes = CompactionPolicy.estimateLiveBytes(inputs, discardsTombstones ? horizon.since() : 0);
+        boolean freesSpace = discardsTombstones
+                && (options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS
+                        || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
+        if (directory.tryClaimSpace(
+                outputBytes, freesSpace || needsUnpacedMerges() || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
+            return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
+        }
+        // A merge of newer layers may fit.
+        return planMerge(adjacent.subList(0, adjacent.indexOf(inputs.getLast())), false, horizon);
     }
 
     /** An empty memtable counts as newer than any timestamp. */
@@ -280,20 +310,30 @@ public final class Keyspace {
         return current.subList(start, current.size());
     }
 
-    private Compaction createCompaction(List<Layer> inputs, boolean includesOldest, Horizon horizon) {
+    private Compaction createCompaction(
+            List<Layer> inputs, boolean includesOldest, Horizon horizon, long claimedBytes) {
         mergingLayers.addAll(inputs);
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
                 .toList();
         return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), pacer -> {
-            if (!dropped) {
-                replaceLayers(
-                        inputs,
-                        new LayerMerger(directory, options, horizon, pacer).mergeLayers(inputs, includesOldest));
+            try {
+                if (!dropped) {
+                    replaceLayers(
+                            inputs,
+                            new LayerMerger(directory, options, horizon, pacer).mergeLayers(inputs, includesOldest));
+                }
+            } catch (DiskFullException _) {
+                cancelMerge(inputs);
             }
             directory.releaseRuns(inputRuns);
+            directory.releaseClaim(claimedBytes);
         });
+    }
+
+    private synchronized void cancelMerge(List<Layer> inputs) {
+        inputs.forEach(mergingLayers::remove);
     }
 
     private void discardUnreadableRuns(Horizon horizon) {

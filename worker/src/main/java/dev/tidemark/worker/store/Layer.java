@@ -12,6 +12,11 @@ public sealed interface Layer permits Memtable, RunLayer, DeltaLayer {
 
     long getByteCount();
 
+    /** Returns about how much the next checkpoint will write for this layer. */
+    default long getUnwrittenBytes() {
+        return 0;
+    }
+
     /** Returns at least the number of keys, and 0 only if there are none. */
     long getEntryCount();
 

@@ -111,8 +111,14 @@ final class LayerMerger {
         }
 
         RunLayer finishLayer(long minTimestamp, long maxTimestamp) {
-            return new RunLayer(
-                    newest.finish(), superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp);
+            Run newestRun = newest.finish();
+            try {
+                return new RunLayer(
+                        newestRun, superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp);
+            } catch (DiskFullException e) {
+                directory.releaseRuns(List.of(newestRun));
+                throw e;
+            }
         }
 
         @Override

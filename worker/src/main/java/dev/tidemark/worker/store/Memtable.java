@@ -78,6 +78,11 @@ public final class Memtable implements Layer {
     }
 
     @Override
+    public long getUnwrittenBytes() {
+        return versions.getByteCount();
+    }
+
+    @Override
     public long getEntryCount() {
         return entryCount;
     }

@@ -151,6 +151,11 @@ public final class Run {
         return contents.getByteCount();
     }
 
+    /** Returns the disk space that {@link #sync} will take. */
+    public long getUnwrittenBytes() {
+        return !synced && contents instanceof RunContents.Heap ? getByteCount() : 0;
+    }
+
     public Summary getSummary() {
         return summary;
     }

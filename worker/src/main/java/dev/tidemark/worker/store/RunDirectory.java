@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.ByteWriter;
+import dev.tidemark.core.disk.Volume;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -38,11 +39,16 @@ public final class RunDirectory implements AutoCloseable {
 
     private final Path path;
     private final LongSupplier maxHeapBytes;
+    private final DiskSpace space;
+    /** The space that merges of this directory have claimed. A merge that never starts releases none. */
+    private final AtomicLong claimedBytes = new AtomicLong();
+
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong lastId = new AtomicLong();
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final Queue<Run> garbage = new ConcurrentLinkedQueue<>();
     private final AtomicLong garbageBytes = new AtomicLong();
+    private final AtomicLong releasedBytes = new AtomicLong();
     private final Deque<Pin> retiredPins = new ArrayDeque<>();
     private final Pin ownerPin = new Pin();
     private volatile Pin currentPin = new Pin();
@@ -64,8 +70,10 @@ public final class RunDirectory implements AutoCloseable {
      *
      * @param maxHeapBytes limits the total size of the small runs that are kept on the heap
      */
-    public RunDirectory(Path path, Set<Long> retainedIds, LongSupplier maxHeapBytes) throws IOException {
+    public RunDirectory(Path path, Set<Long> retainedIds, LongSupplier maxHeapBytes, DiskSpace space)
+            throws IOException {
         this.path = path;
+        this.space = space;
         this.maxHeapBytes = maxHeapBytes;
         Set<Path> retainedFiles = retainedIds.stream().map(this::getFile).collect(Collectors.toSet());
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
@@ -76,6 +84,27 @@ public final class RunDirectory implements AutoCloseable {
             }
         }
         reserveIds(retainedIds);
+    }
+
+    /** Opens a directory that shares its claims of disk space with no other. */
+    public RunDirectory(Path path, Set<Long> retainedIds, LongSupplier maxHeapBytes) throws IOException {
+        this(path, retainedIds, maxHeapBytes, new DiskSpace(Volume.ofFileSystem(path)));
+    }
+
+    public DiskSpace getSpace() {
+        return space;
+    }
+
+    /** Like {@link DiskSpace#tryClaim}, until {@link #releaseClaim} or {@link #close}. The caller must hold a pin. */
+    public boolean tryClaimSpace(long byteCount, boolean isNecessary) {
+        boolean isClaimed = space.tryClaim(byteCount, isNecessary);
+        claimedBytes.addAndGet(isClaimed ? byteCount : 0);
+        return isClaimed;
+    }
+
+    public void releaseClaim(long byteCount) {
+        claimedBytes.addAndGet(-byteCount);
+        space.releaseClaim(byteCount);
     }
 
     /** Keeps new runs from getting any of {@code ids}. */
@@ -134,6 +163,7 @@ public final class RunDirectory implements AutoCloseable {
         for (Run run : ownedRuns) {
             if (run.removeOwner()) {
                 garbageBytes.addAndGet(run.getByteCount());
+                releasedBytes.addAndGet(run.getByteCount());
                 garbage.add(run);
             }
         }
@@ -142,6 +172,11 @@ public final class RunDirectory implements AutoCloseable {
     /** Returns the size of the released runs that wait for a checkpoint. */
     public long getGarbageBytes() {
         return garbageBytes.get();
+    }
+
+    /** Returns the size of the released runs that are not deleted yet. */
+    public long getReleasedBytes() {
+        return releasedBytes.get();
     }
 
     public long getByteCount() {
@@ -171,6 +206,7 @@ public final class RunDirectory implements AutoCloseable {
                 && retiredPins.getFirst().holderCount.get() == 0) {
             for (Run run : retiredPins.removeFirst().protectedGarbage) {
                 runs.remove(run.getId());
+                releasedBytes.addAndGet(-run.getByteCount());
                 run.freeMemory();
                 Files.deleteIfExists(getFile(run.getId()));
             }
@@ -188,6 +224,7 @@ public final class RunDirectory implements AutoCloseable {
             runs.values().forEach(Run::freeMemory);
             runs.clear();
         }
+        space.releaseClaim(claimedBytes.getAndSet(0));
     }
 
     /** Throws {@link CancellationException} if the directory is closing. Long tasks call it regularly. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class RunWriter implements AutoCloseable {
     /** Null while all output fits the buffer. */
     private @Nullable FileChannel channel;
 
+    private boolean isFinished;
     private int pendingHashCount;
     private Bytes firstKey = Bytes.EMPTY;
     private long previousTimestamp;
@@ -112,14 +114,19 @@ final class RunWriter implements AutoCloseable {
         }
         writeBuffer(buffer);
         writeBuffer(metadata);
+        isFinished = true;
         return directory.openRun(id);
     }
 
+    /** Deletes the file of an unfinished run. */
     @Override
     public void close() {
         try {
             if (channel != null) {
                 channel.close();
+                if (!isFinished) {
+                    Files.deleteIfExists(directory.getFile(id));
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -166,19 +173,22 @@ final class RunWriter implements AutoCloseable {
 
     private void writeBuffer(ByteWriter source) {
         try {
-            if (channel == null) {
-                channel = FileChannel.open(
-                        directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-            }
-            // The channel stages each write in a cached direct buffer of the same size, so writes are bounded.
-            for (int offset = 0; offset < source.getLength(); ) {
-                int length = Math.min(WRITE_BYTES, source.getLength() - offset);
-                offset += channel.write(ByteBuffer.wrap(source.getArray(), offset, length));
-            }
+            directory.getSpace().runWrite(directory.getFile(id), source.getLength(), () -> appendToFile(source));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         writtenBytes += source.getLength();
         source.reset();
+    }
+
+    private void appendToFile(ByteWriter source) throws IOException {
+        if (channel == null) {
+            channel = FileChannel.open(directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        }
+        // The channel stages each write in a cached direct buffer of the same size, so writes are bounded.
+        for (int offset = 0; offset < source.getLength(); ) {
+            int length = Math.min(WRITE_BYTES, source.getLength() - offset);
+            offset += channel.write(ByteBuffer.wrap(source.getArray(), offset, length));
+        }
     }
 }

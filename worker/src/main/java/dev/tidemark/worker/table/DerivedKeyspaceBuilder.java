@@ -12,10 +12,10 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
-import java.io.File;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -38,11 +38,11 @@ public final class DerivedKeyspaceBuilder {
 
     private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A layer that is this many times as large as its input must leave a part of the disk free. */
-    private static final int MIN_GUARDED_WIDENING_FACTOR = 8;
+    /** A smaller layer is written even below the watermark. */
+    private static final long MIN_GUARDED_BYTES = 1 << 20;
+    /** A build that has stopped for lack of disk space is repeated once there is room for this many times its output. */
+    private static final int REBUILD_ROOM_FACTOR = 4;
 
-    private static final long MIN_GUARDED_BYTES = 64 << 20;
-    private static final int RESERVED_DISK_DIVISOR = 10;
     private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(200);
 
     private final RunDirectory directory;
@@ -50,7 +50,7 @@ public final class DerivedKeyspaceBuilder {
     private final DerivedKeyspace target;
     private final DeltaSorter deltas;
     private final ByteWriter batch = new ByteWriter(0);
-    private long inputBytes;
+    private long rebuildRoomBytes = Long.MAX_VALUE;
     private boolean isStopped;
 
     public DerivedKeyspaceBuilder(RunDirectory directory, StoredTable table, DerivedKeyspace target) {
@@ -98,7 +98,7 @@ public final class DerivedKeyspaceBuilder {
     }
 
     private void deriveBatch() {
-        inputBytes += batch.getLength();
+
         ChunkCursor updates = new ChunkCursor(table, List.of(Bytes.wrap(batch.toByteArray())));
         batch.reset();
         boolean isComplete = false;
@@ -123,17 +123,19 @@ public final class DerivedKeyspaceBuilder {
 
     private void stopBuilding(String reason) {
         LOGGER.warn(
-                "index or view {} of table {} is not stored in {}, because {}; reads scan the table until the next restart",
+                "index or view {} of table {} is not stored in {}, because {}; reads scan the table until {}",
                 target.getId(),
                 table.getDefinition().name(),
                 directory.getPath(),
-                reason);
+                reason,
+                rebuildRoomBytes == Long.MAX_VALUE ? "the next restart" : "there is more space");
         isStopped = true;
     }
 
     private boolean mayContinue() {
         directory.checkOpen();
         if (!isStopped && isDiskScarce()) {
+            rebuildRoomBytes = REBUILD_ROOM_FACTOR * deltas.getByteCount();
             stopBuilding("it would fill the disk");
         }
         isStopped |= target.getKeyspace().isDropped();
@@ -143,18 +145,16 @@ public final class DerivedKeyspaceBuilder {
     /** Merging the layer will need as much space again. */
     private boolean isDiskScarce() {
         long outputBytes = deltas.getByteCount();
-        if (outputBytes < Math.max(MIN_GUARDED_BYTES, MIN_GUARDED_WIDENING_FACTOR * inputBytes)) {
-            return false;
-        }
-        File disk = directory.getPath().toFile();
-        return disk.getUsableSpace() < outputBytes + disk.getTotalSpace() / RESERVED_DISK_DIVISOR;
+        DiskSpace space = directory.getSpace();
+        return outputBytes >= MIN_GUARDED_BYTES
+                && space.getFreeBytes() < outputBytes + space.getWatermarks().getMarginBytes();
     }
 
     private void finishLayer(Consumer<List<Run>> consumer) {
         deriveBatch();
         if (isStopped) {
             deltas.discardRuns();
-            target.getKeyspace().abandon();
+            target.getKeyspace().abandon(rebuildRoomBytes);
         } else {
             consumer.accept(deltas.finishRuns());
         }

@@ -16,6 +16,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.TestVolume;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.PartitionReplica;
@@ -33,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** The only partition of a cluster, in a temporary directory, driven by the test thread. */
 class TestReplica implements ReplicaLookup, AutoCloseable {
     private final MemoryPool statementMemory = new MemoryPool(256 << 20);
-    private final BackgroundPools pools = new BackgroundPools(2, 64 << 20, statementMemory);
     private final Path directory = Files.createTempDirectory("tidemark-replica");
+    private final TestVolume volume = new TestVolume(directory);
+    private final BackgroundPools pools = new BackgroundPools(2, 64 << 20, statementMemory, volume);
     private PartitionReplica replica = PartitionReplica.open(0, directory, pools);
 
     TestReplica() throws IOException {}
@@ -42,6 +44,14 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     /** Raises the budget of derived keyspaces from its minimum, so that an index defers no transaction of the tests. */
     void useAllMemory() {
         pools.setReplicaCount(1);
+    }
+
+    TestVolume getVolume() {
+        return volume;
+    }
+
+    BackgroundPools getPools() {
+        return pools;
     }
 
     MemoryPool getStatementMemory() {

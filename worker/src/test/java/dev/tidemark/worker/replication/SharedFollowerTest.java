@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestVolume;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.read.FrontierWaiters;
@@ -23,7 +24,8 @@ class SharedFollowerTest {
         lost.appendEntry();
         lost.appendEntry();
         CompletableFuture<Integer> released = new CompletableFuture<>();
-        try (BackgroundPools pools = new BackgroundPools(1, 16 << 20, new MemoryPool(16 << 20));
+        try (BackgroundPools pools =
+                        new BackgroundPools(1, 16 << 20, new MemoryPool(16 << 20), new TestVolume(directory));
                 PartitionReplica behind = PartitionReplica.open(0, directory.resolve("0"), pools);
                 PartitionReplica ahead = PartitionReplica.open(1, directory.resolve("1"), pools);
                 SharedFollower follower = new SharedFollower(

@@ -1,0 +1,22 @@
+package dev.tidemark.commit.disk;
+
+/**
+ * What the replicas of one worker occupy and need.
+ *
+ * @param timestamp all serving replicas had applied it before the measurement; {@link Long#MAX_VALUE} if none serves
+ * @param unwrittenBytes the applied changes that are still in memory
+ * @param releasedBytes the files that will be deleted after the next checkpoint
+ * @param storedBytes the rows, indexes and aggregates
+ * @param mergeBytes the largest keyspace of one partition
+ * @param tableBytes the largest table with its indexes and aggregates, in all partitions
+ * @param isExhausted whether a replica is closed or cannot be copied, for lack of space
+ */
+public record WorkerUsage(
+        long timestamp,
+        long unwrittenBytes,
+        long releasedBytes,
+        long storedBytes,
+        long mergeBytes,
+        long tableBytes,
+        HistoryUsage history,
+        boolean isExhausted) {}

@@ -1,0 +1,166 @@
+package dev.tidemark.systemtests.operations;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.executeUpdate;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import dev.tidemark.server.admin.NodeSummary;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Fills disks that the setting {@code max-disk-mb} limits, which needs no privilege. */
+class FullDiskTest {
+    private static final int NODE_COUNT = 3;
+    private static final long DISK_BYTES = 200 << 20;
+    /** The rows take 30 MiB, which puts the watermark of growth at 58 MiB. */
+    private static final int ROW_COUNT = 30_000;
+
+    private static final long FULL_DISK_FREE_BYTES = 54 << 20;
+    /** The rows, the reserve and the log's spare files. */
+    private static final long MAX_SETTLED_BYTES = 65 << 20;
+
+    private static final int BATCH_ROW_COUNT = 500;
+    private static final String DISK_FULL = "53100";
+    private static final String INSERT_SCANS =
+            "INSERT INTO scans SELECT n, n %% 100, repeat(md5(n::text), 30) FROM generate_series(%d, %d) n";
+
+    @Test
+    void refusesGrowthAndResumesAfterADeletion() throws Exception {
+        try (TestCluster cluster = TestCluster.start(NODE_COUNT, "max-disk-mb=" + (DISK_BYTES >> 20));
+                Connection connection = cluster.connect(1);
+                Connection reader = cluster.connect(2)) {
+            executeAll(
+                    connection,
+                    "CREATE TABLE scans (id int PRIMARY KEY, dock int, payload text)",
+                    "CREATE INDEX ON scans (dock)",
+                    "CREATE TABLE docks (id int PRIMARY KEY, load int, note text)");
+            assertThat(executeWithId(connection, "committed", "INSERT INTO docks VALUES (1, 63, '')"))
+                    .isEqualTo(1);
+            assertRefused(connection, INSERT_SCANS.formatted(1, 2_000_000));
+            fillDisks(cluster, connection);
+
+            for (String growth : List.of(
+                    "INSERT INTO docks VALUES (2, 0, '')",
+                    "UPDATE docks SET note = repeat('a', 100)",
+                    "UPDATE scans SET dock = dock + 1",
+                    "CREATE INDEX ON scans (payload)",
+                    "CREATE TABLE copies AS SELECT * FROM scans",
+                    "CREATE MATERIALIZED VIEW loads AS SELECT dock, count(*) FROM scans GROUP BY dock")) {
+                assertRefused(connection, growth);
+            }
+            assertThat(executeUpdate(connection, "UPDATE docks SET load = load + 1"))
+                    .isEqualTo(1);
+            assertThat(executeWithId(connection, "committed", "INSERT INTO docks VALUES (1, 63, '')"))
+                    .isEqualTo(1);
+            String refusedInsert = "INSERT INTO docks VALUES (3, 0, '')";
+            assertThatThrownBy(() -> executeWithId(connection, "refused", refusedInsert))
+                    .hasMessageContaining("DELETE, TRUNCATE or DROP");
+
+            reader.setAutoCommit(false);
+            assertThat(readLong(reader, "SELECT count(*) FROM docks")).isEqualTo(1);
+            assertThat(executeUpdate(connection, "DELETE FROM scans")).isEqualTo(ROW_COUNT);
+            TestCluster.waitUntil(
+                    "the space of the rows is free",
+                    () -> cluster.describeNodes().stream()
+                            .allMatch(node -> node.freeDiskBytes() > FULL_DISK_FREE_BYTES + (20 << 20)));
+            assertThat(executeWithId(connection, "refused", refusedInsert)).isEqualTo(1);
+            SQLException endedHold =
+                    catchThrowableOfType(SQLException.class, () -> readLong(reader, "SELECT count(*) FROM scans"));
+            assertThat(endedHold.getSQLState()).isEqualTo("72000");
+            assertThat(endedHold.getMessage()).contains("low on space");
+            assertThat(cluster.describeNodes()).extracting(NodeSummary::pid).doesNotContainNull();
+        }
+    }
+
+    @Test
+    void startsOnFullDisksAndResumesAfterADrop() throws Exception {
+        try (TestCluster cluster = TestCluster.start(NODE_COUNT, "max-disk-mb=" + (DISK_BYTES >> 20))) {
+            try (Connection connection = cluster.connect()) {
+                executeAll(
+                        connection,
+                        "CREATE TABLE scans (id int PRIMARY KEY, dock int, payload text)",
+                        "CREATE TABLE docks (id int PRIMARY KEY)");
+                fillDisks(cluster, connection);
+            }
+            cluster.killNodes(IntStream.rangeClosed(1, NODE_COUNT).toArray());
+            cluster.describeNodes().forEach(node -> resizeBallast(node, 0));
+            cluster.startStoppedNodes();
+
+            try (Connection connection = cluster.connect()) {
+                assertThat(readLong(connection, "SELECT count(*) FROM scans")).isEqualTo(ROW_COUNT);
+                assertRefused(connection, "INSERT INTO docks VALUES (1)");
+                executeAll(connection, "DROP TABLE scans");
+                TestCluster.waitUntil("writes resume", () -> tryExecute(connection, "INSERT INTO docks VALUES (1)"));
+            }
+        }
+    }
+
+    /** Inserts the rows, and takes so much of the other space that no fluctuation lets writes resume. */
+    private static void fillDisks(TestCluster cluster, Connection connection) {
+        for (int firstId = 1; firstId < ROW_COUNT; firstId += BATCH_ROW_COUNT) {
+            String insert = INSERT_SCANS.formatted(firstId, firstId + BATCH_ROW_COUNT - 1);
+            if (!tryExecute(connection, insert)) {
+                TestCluster.waitUntil("the log has released its space", () -> tryExecute(connection, insert));
+            }
+        }
+        TestCluster.waitUntil("the disks are full, and the log and the history have released their space", () -> {
+            boolean isSettled = true;
+            for (NodeSummary node : cluster.describeNodes()) {
+                isSettled &= resizeBallast(node, FULL_DISK_FREE_BYTES) <= MAX_SETTLED_BYTES
+                        && node.detail().contains("disks are full");
+            }
+            return isSettled;
+        });
+    }
+
+    /** Sizes a sparse file, which counts with its length, so that {@code freeBytes} remain. Returns the size of the other files. */
+    private static long resizeBallast(NodeSummary node, long freeBytes) {
+        File ballast = new File(node.dataDirectory(), "ballast");
+        long usedBytes = Streams.stream(Files.fileTraverser().breadthFirst(ballast.getParentFile()))
+                .filter(file -> file.isFile() && !file.equals(ballast))
+                .mapToLong(File::length)
+                .sum();
+        try (RandomAccessFile file = new RandomAccessFile(ballast, "rw")) {
+            file.setLength(Math.max(0, DISK_BYTES - usedBytes - freeBytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return usedBytes;
+    }
+
+    private static long executeWithId(Connection connection, String requestId, String sql) throws SQLException {
+        executeAll(connection, "SET tidemark.request_id = '" + requestId + "'");
+        try {
+            return executeUpdate(connection, sql);
+        } finally {
+            executeAll(connection, "RESET tidemark.request_id");
+        }
+    }
+
+    private static void assertRefused(Connection connection, String sql) {
+        assertThat(tryExecute(connection, sql)).as("success of %s", sql).isFalse();
+    }
+
+    private static boolean tryExecute(Connection connection, String sql) {
+        try {
+            executeAll(connection, sql);
+            return true;
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(DISK_FULL);
+            return false;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tidemark.worker.partition;
+
+import dev.tidemark.commit.disk.HistoryUsage;
+import dev.tidemark.commit.disk.WorkerUsage;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.store.RunLayer;
+import dev.tidemark.worker.table.DeltaTarget;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Sums what the replicas of a worker store. It reads only metadata on the heap, and so never waits for a disk. Not thread-safe. */
+public final class SpaceMeter {
+    private final Map<Integer, Long> byteCountsByTableId = new HashMap<>();
+    private final SortedMap<Long, Long> historyBytesByTimestamp = new TreeMap<>();
+    private long unwrittenBytes;
+    private long maxKeyspaceBytes;
+
+    private SpaceMeter() {}
+
+    /** See {@link WorkerUsage} for {@code timestamp} and {@code isExhausted}. */
+    public static WorkerUsage measureReplicas(
+            List<PartitionReplica> replicas, BackgroundPools pools, long timestamp, boolean isExhausted) {
+        SpaceMeter meter = new SpaceMeter();
+        replicas.forEach(replica -> replica.measureSpace(meter));
+        return new WorkerUsage(
+                timestamp,
+                meter.unwrittenBytes + pools.getUnwrittenChunkBytes(),
+                replicas.stream()
+                        .mapToLong(replica -> replica.getDirectory().getReleasedBytes())
+                        .sum(),
+                meter.byteCountsByTableId.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum(),
+                meter.maxKeyspaceBytes,
+                meter.byteCountsByTableId.isEmpty() ? 0 : Collections.max(meter.byteCountsByTableId.values()),
+                HistoryUsage.summarize(meter.historyBytesByTimestamp),
+                isExhausted);
+    }
+
+    void addTable(StoredTable table) {
+        for (DeltaTarget target : table.getDeltaTargets()) {
+            long keyspaceBytes = target.getKeyspace().estimateLiveBytes();
+            maxKeyspaceBytes = Math.max(maxKeyspaceBytes, keyspaceBytes);
+            byteCountsByTableId.merge(table.getId(), keyspaceBytes, Long::sum);
+            for (Layer layer : target.getKeyspace().getLayers()) {
+                unwrittenBytes += layer.getUnwrittenBytes();
+                if (layer instanceof RunLayer stored && stored.superseded() instanceof Run superseded) {
+                    addHistory(layer.getMaxTimestamp(), superseded.getByteCount());
+                }
+            }
+        }
+        // A deleted row stays in the rows too, but the history has its size.
+        for (Layer layer : table.getHistory().keyspace().getLayers()) {
+            unwrittenBytes += layer.getUnwrittenBytes();
+            addHistory(layer.getMaxTimestamp(), sumRunBytes(layer));
+        }
+    }
+
+    void addDroppedKeyspace(Keyspace keyspace, long dropTimestamp) {
+        keyspace.getLayers().forEach(layer -> addHistory(dropTimestamp, sumRunBytes(layer)));
+    }
+
+    private void addHistory(long timestamp, long byteCount) {
+        if (byteCount > 0) {
+            historyBytesByTimestamp.merge(timestamp, byteCount, Long::sum);
+        }
+    }
+
+    private static long sumRunBytes(Layer layer) {
+        return layer.getRuns().stream().mapToLong(Run::getByteCount).sum();
+    }
+}

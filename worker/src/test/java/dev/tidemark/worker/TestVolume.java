@@ -1,0 +1,43 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.core.disk.Volume;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** A volume that holds only {@code directory}, and whose capacity a test can reduce. Its watermarks are those of 64 MiB. */
+public final class TestVolume implements Volume {
+    public static final long UNLIMITED_BYTES = 1L << 40;
+
+    private final Path directory;
+    private volatile long capacityBytes = UNLIMITED_BYTES;
+
+    public TestVolume(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Sets the capacity so that {@code byteCount} bytes are free now. */
+    public void setFreeBytes(long byteCount) {
+        capacityBytes = byteCount == UNLIMITED_BYTES ? byteCount : getUsedBytes() + byteCount;
+    }
+
+    public long getUsedBytes() {
+        return sumFileBytes(directory.toFile());
+    }
+
+    @Override
+    public long getTotalBytes() {
+        return 64 << 20;
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return capacityBytes == UNLIMITED_BYTES ? capacityBytes : capacityBytes - getUsedBytes();
+    }
+
+    private static long sumFileBytes(File file) {
+        return file.listFiles() instanceof File[] children
+                ? Arrays.stream(children).mapToLong(TestVolume::sumFileBytes).sum()
+                : file.length();
+    }
+}
