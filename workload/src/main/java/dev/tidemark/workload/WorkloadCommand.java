@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.workload.benchmark.CapacityCommand;
 import dev.tidemark.workload.benchmark.CompareCommand;
 import dev.tidemark.workload.benchmark.RunMicroCommand;
 import dev.tidemark.workload.client.ErrorClass;
@@ -39,6 +40,7 @@ public final class WorkloadCommand {
             name = "run",
             description = "Run a workload and verify its results.",
             subcommands = {
+                CapacityCommand.class,
                 RunDispatchCommand.class,
                 RunFreightCommand.class,
                 RunHistoryCommand.class,

@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.workload.benchmark.CapacityCommand;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ClusterUrl;
 import dev.tidemark.workload.client.Database;
@@ -88,6 +89,37 @@ class WorkloadCommandTest {
                         "--duration=1",
                         "--sweeps=0"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void capacitySearchVerifiesItsTrialsAndReportsNoCapacityAfterAViolation() throws Exception {
+        assertThat(initFreight()).isZero();
+        CapacityCommand.CapacityReport report = runOneTrial();
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.trials()).singleElement().satisfies(trial -> {
+            assertThat(trial.latencies()).containsKeys("ingest", "expiry");
+            assertThat(trial.latencies().get("read").count())
+                    .isGreaterThan(3 * trial.latencies().get("correction").count());
+            assertThat(report.capacity()).isEqualTo(trial.missedLimits().isEmpty() ? 100 : 0);
+        });
+
+        plantTrigger("lose_event", "INSERT ON shipment_events", "RETURN CASE WHEN NEW.id % 50 <> 0 THEN NEW END");
+        CapacityCommand.CapacityReport faulty = runOneTrial();
+        assertThat(faulty.violations()).isNotEmpty();
+        assertThat(faulty.capacity()).isZero();
+    }
+
+    private static CapacityCommand.CapacityReport runOneTrial() throws SQLException, IOException {
+        return CommandLine.populateCommand(
+                        new CapacityCommand(),
+                        "--url=" + POSTGRES.getUrl(),
+                        "--scale=0.1",
+                        "--rate=100",
+                        "--sessions=12",
+                        "--warmup=0",
+                        "--duration=2",
+                        "--no-search")
+                .findCapacity();
     }
 
     @Test

@@ -18,6 +18,7 @@ record FreightRunner(String url, double scale, int sessionCount, MicroOptions op
     private static final double MAX_P99_MILLIS = 20;
     private static final double CORRECTIONS_PER_SECOND_AT_SCALE_1 = 6000;
     private static final double INITIAL_RATE_FACTOR = 0.25;
+    private static final double PRECISION_RATIO = 1.2;
     private static final int WARM_UP_DURATION_FACTOR = 3;
 
     void loadDataset(boolean withViews) throws SQLException {
@@ -47,7 +48,7 @@ record FreightRunner(String url, double scale, int sessionCount, MicroOptions op
 
     /** Returns the highest correction rate, with all other rates in proportion, that meets the p99 limit. */
     double findHighestRate(long seed) throws SQLException, IOException {
-        RateSearch search = new RateSearch(INITIAL_RATE_FACTOR);
+        RateSearch search = new RateSearch(INITIAL_RATE_FACTOR, PRECISION_RATIO);
         for (OptionalDouble factor = search.getNextRate(); factor.isPresent(); factor = search.getNextRate()) {
             FreightReport report = runSteadyLoad(seed, factor.getAsDouble(), options.timing.durationSeconds);
             double p99Millis = report.getLatency("steady", "correction").p99Millis();

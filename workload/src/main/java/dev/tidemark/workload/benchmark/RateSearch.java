@@ -4,14 +4,16 @@ import java.util.OptionalDouble;
 
 /** Finds the highest rate that passes a test: doubles or halves until it is bracketed, then bisects the ratio. */
 final class RateSearch {
-    private static final double PRECISION_RATIO = 1.2;
     private static final double MAX_RATIO_TO_INITIAL = 64;
 
     private final double initialRate;
+    private final double precisionRatio;
     private double highestPassingRate;
     private double lowestFailingRate = Double.POSITIVE_INFINITY;
 
-    RateSearch(double initialRate) {
+    /** The search ends when a failing rate is at most {@code precisionRatio} times a passing one. */
+    RateSearch(double initialRate, double precisionRatio) {
+        this.precisionRatio = precisionRatio;
         this.initialRate = initialRate;
     }
 
@@ -26,7 +28,7 @@ final class RateSearch {
                     : Math.sqrt(highestPassingRate * lowestFailingRate);
         }
         boolean outOfRange = Math.max(rate / initialRate, initialRate / rate) > MAX_RATIO_TO_INITIAL;
-        return outOfRange || lowestFailingRate <= PRECISION_RATIO * highestPassingRate
+        return outOfRange || lowestFailingRate <= precisionRatio * highestPassingRate
                 ? OptionalDouble.empty()
                 : OptionalDouble.of(rate);
     }

@@ -18,6 +18,7 @@ import java.util.Map;
  * @param unsentRequests requests that were scheduled but still in the backlog at the drain timeout
  * @param generatorDelayP99Millis how late idle sessions woke up; part of every latency
  * @param generatorCores the average number of cores that this process used while it generated load
+ * @param stealCores the average number of cores that the hypervisor withheld from the generator's machine meanwhile
  */
 public record FreightReport(
         Dialect server,
@@ -29,6 +30,7 @@ public record FreightReport(
         long unsentRequests,
         double generatorDelayP99Millis,
         double generatorCores,
+        double stealCores,
         Map<String, Long> violationCounts,
         List<String> violations)
         implements Report {
@@ -72,9 +74,10 @@ public record FreightReport(
                 unsentRequests);
         output.printf(
                 Locale.ROOT,
-                "Generator: %.2f cores, wake-up delay p99 %.2f ms%n",
+                "Generator: %.2f cores, wake-up delay p99 %.2f ms; steal %.2f cores%n",
                 generatorCores,
-                generatorDelayP99Millis);
+                generatorDelayP99Millis,
+                stealCores);
         violationCounts.forEach((check, count) -> output.printf("Check %s failed %d times%n", check, count));
     }
 }

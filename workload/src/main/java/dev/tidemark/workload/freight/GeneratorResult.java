@@ -2,6 +2,7 @@ package dev.tidemark.workload.freight;
 
 import dev.tidemark.workload.client.ClientCounters;
 import dev.tidemark.workload.client.Dialect;
+import dev.tidemark.workload.load.CpuUsage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ record GeneratorResult(
         ClientCounters.Snapshot counters,
         long unsentCount,
         double delayP99Millis,
-        double cores,
+        CpuUsage cpuUsage,
         Map<String, Long> violationCounts,
         List<String> violations) {
     /** Combines {@code results}, which include this one. {@code recorder} holds the latencies of this generator. */
@@ -44,7 +45,13 @@ record GeneratorResult(
                         .mapToDouble(GeneratorResult::delayP99Millis)
                         .max()
                         .orElseThrow(),
-                results.stream().mapToDouble(GeneratorResult::cores).sum(),
+                results.stream()
+                        .mapToDouble(result -> result.cpuUsage().generatorCores())
+                        .sum(),
+                results.stream()
+                        .mapToDouble(result -> result.cpuUsage().stealCores())
+                        .max()
+                        .orElseThrow(),
                 violationCounts,
                 results.stream().flatMap(result -> result.violations().stream()).toList());
     }

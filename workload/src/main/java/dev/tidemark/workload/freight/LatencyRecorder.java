@@ -2,9 +2,12 @@ package dev.tidemark.workload.freight;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.workload.load.CpuUsage;
 import dev.tidemark.workload.load.LatencySummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -13,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,6 +29,9 @@ import org.HdrHistogram.Recorder;
 final class LatencyRecorder {
     /** The label of the sum of the four kinds of correction. */
     static final String CORRECTION = "correction";
+
+    /** The label of the sum of the two kinds of read. */
+    static final String READ = "read";
 
     private static final int SIGNIFICANT_DIGITS = 2;
 
@@ -53,6 +60,16 @@ final class LatencyRecorder {
     void startPhase(Phase phase, long nowNanos) {
         phaseStarts.put(nowNanos, phase);
         phaseListener.accept(phase);
+    }
+
+    /** Waits for {@code warmup}, and then for the steady phase, which lasts at least until {@code action} returns. */
+    CpuUsage runSteadyPhase(Duration warmup, Duration duration, Runnable action) throws IOException {
+        Uninterruptibles.sleepUninterruptibly(warmup);
+        CpuUsage.Sample start = CpuUsage.Sample.takeSample();
+        startPhase(Phase.STEADY, start.wallNanos());
+        action.run();
+        Uninterruptibles.sleepUninterruptibly(duration.minusNanos(System.nanoTime() - start.wallNanos()));
+        return CpuUsage.Sample.takeSample().computeUsageSince(start);
     }
 
     /** Returns the compressed histograms of all phases and kinds, in a fixed order. */
@@ -140,14 +157,20 @@ final class LatencyRecorder {
 
     private static Map<String, LatencySummary> summarizeKinds(Map<RequestKind, Histogram> histograms, double seconds) {
         Map<String, LatencySummary> summaries = new LinkedHashMap<>();
-        Histogram corrections = new Histogram(SIGNIFICANT_DIGITS);
-        RequestKind.CORRECTIONS.forEach(kind -> corrections.add(histograms.get(kind)));
-        summaries.put(CORRECTION, LatencySummary.summarize(corrections, seconds));
+        summaries.put(CORRECTION, summarizeSum(histograms, RequestKind.CORRECTIONS, seconds));
+        summaries.put(READ, summarizeSum(histograms, RequestKind.READS, seconds));
         histograms.forEach((kind, histogram) -> {
             if (histogram.getTotalCount() > 0) {
                 summaries.put(kind.getLabel(), LatencySummary.summarize(histogram, seconds));
             }
         });
         return summaries;
+    }
+
+    private static LatencySummary summarizeSum(
+            Map<RequestKind, Histogram> histograms, Set<RequestKind> kinds, double seconds) {
+        Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
+        kinds.forEach(kind -> sum.add(histograms.get(kind)));
+        return LatencySummary.summarize(sum, seconds);
     }
 }

@@ -22,6 +22,8 @@ enum RequestKind {
     static final Set<RequestKind> CORRECTIONS =
             Sets.immutableEnumSet(UPDATE_BY_KEY, UPDATE_BY_INDEX, UPDATE_SUBQUERY, INSERT_SELECT);
 
+    static final Set<RequestKind> READS = Sets.immutableEnumSet(READ_BY_KEY, READ_VIEW);
+
     String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -2,7 +2,10 @@ package dev.tidemark.workload.freight;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.Dialect;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -125,6 +128,11 @@ final class RunOptions {
                 ingestBatchSize >= 100 && ingestBatchSize <= 10_000 && ingestBatchSize % 100 == 0,
                 "--ingest-batch must be a multiple of 100 up to 10000, but is %s",
                 ingestBatchSize);
+    }
+
+    /** PostgreSQL has no outcome look-up with which to resolve a timeout. */
+    Duration getSocketTimeout(Dialect dialect) {
+        return dialect == Dialect.TIDEMARK ? Duration.ofSeconds(socketTimeoutSeconds) : Database.BULK_TIMEOUT;
     }
 
     GeneratorShare getShare() {
