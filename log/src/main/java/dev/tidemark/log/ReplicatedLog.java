@@ -33,6 +33,9 @@ public interface ReplicatedLog {
     /** Permits this replica to discard the entries whose last timestamp is at most {@code timestamp}. */
     void allowTruncation(long timestamp);
 
-    /** Changes the Raft membership to {@code replicas}. The future fails if this replica is not the leader. */
+    /**
+     * Changes the Raft membership to {@code replicas}. The future fails if this replica is not the leader, or if {@code replicas}
+     * omits it; it then transfers the leadership, so that its successor can make the change.
+     */
     CompletableFuture<Empty> changeReplicas(List<NodeAddress> replicas);
 }

@@ -212,7 +212,7 @@ public final class ClusterController {
             advanceTopology(state.topology(), registered, health, required);
         }
         if (replicaChange.isDone()) {
-            advanceLogReplicas(logReplicas, LogMembership.computeNext(state.topology(), health, logReplicas));
+            advanceLogReplicas(logReplicas, LogMembership.computeNext(state.topology(), health, log));
         }
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {

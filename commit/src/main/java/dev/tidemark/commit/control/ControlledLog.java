@@ -24,6 +24,9 @@ public interface ControlledLog {
 
     List<NodeAddress> getReplicas();
 
+    /** Returns whether the member at {@code address} currently acknowledges the leader's Raft requests. */
+    boolean isReplicating(NodeAddress address);
+
     CompletableFuture<?> changeReplicas(List<NodeAddress> replicas);
 
     /** Completes with true unless the host of {@code address} refuses a TCP connection, and never fails. */

@@ -3,37 +3,108 @@ package dev.tidemark.commit.control;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The rule by which the controller chooses the members of the log's Raft group. */
-final class LogMembership {
+/** The rule by which the controller chooses the members of the log's Raft group. docs/log.md has the safety argument. */
+public final class LogMembership {
+    /** How long a node sends no heartbeat before it is removed. Safety does not depend on it. */
+    public static final long SILENCE_MILLIS = 5_000;
+
     static final int MIN_REPLICA_COUNT = 3;
 
-    private LogMembership() {}
+    private final Topology topology;
+    private final List<Node> logNodes;
+    private final List<NodeAddress> members;
+    private final Predicate<Node> isLive;
+    private final Predicate<Node> isSilent;
+    private final Map<NodeAddress, String> zonesByAddress = new HashMap<>();
 
-    /**
-     * Returns the next Raft membership. Live nodes with the log role are added before drained ones are removed, a
-     * drained one stays while too few others are members, and so does a founding replica that has never sent a heartbeat.
-     */
-    static List<NodeAddress> computeNext(Topology topology, NodeHealth health, List<NodeAddress> current) {
-        List<Node> logNodes = topology.listNodes(Role.LOG);
-        List<NodeAddress> next = new ArrayList<>(current);
-        logNodes.stream()
-                .filter(node -> health.isLive(node.id()) && !current.contains(node.address()))
-                .forEach(node -> next.add(node.address()));
-        if (next.size() == current.size()) {
-            current.stream()
-                    .filter(address -> hasAddress(topology.nodes().values(), address) && !hasAddress(logNodes, address))
-                    .limit(Math.max(0, current.size() - MIN_REPLICA_COUNT))
-                    .forEach(next::remove);
-        }
-        return next;
+    /** {@code isSilent} accepts a node that has sent no heartbeat for {@link #SILENCE_MILLIS} and does not replicate either. */
+    public LogMembership(Topology topology, List<NodeAddress> members, Predicate<Node> isLive, Predicate<Node> isSilent) {
+        this.topology = topology;
+        this.members = members;
+        this.isLive = isLive;
+        this.isSilent = isSilent;
+        logNodes = topology.listNodes(Role.LOG);
+        // A log node may have taken the address of a drained one.
+        Stream.concat(topology.nodes().values().stream(), logNodes.stream())
+                .forEach(node -> zonesByAddress.put(node.address(), node.getZone()));
     }
 
-    private static boolean hasAddress(Collection<Node> nodes, NodeAddress address) {
-        return nodes.stream().anyMatch(node -> node.address().equals(address));
+    static List<NodeAddress> computeNext(Topology topology, NodeHealth health, ControlledLog log) {
+        Predicate<Node> isSilent = node -> {
+            ClusterReport.NodeReport report = health.reports().get(node.id());
+            return (report == null ? health.leadingMillis() : report.ageMillis()) >= SILENCE_MILLIS
+                    && !log.isReplicating(node.address());
+        };
+        return new LogMembership(topology, log.getReplicas(), node -> health.isLive(node.id()), isSilent).computeNext();
+    }
+
+    /** Returns the membership after the next change, or the current one. A founder that has never sent a heartbeat stays. */
+    public List<NodeAddress> computeNext() {
+        return removeSilentMember().or(this::addLiveNodes).or(this::removeDrainedMember).orElse(members);
+    }
+
+    /** Afterwards no quorum includes the silent replica, so the rejoin gates of the others do not need its report. */
+    private Optional<List<NodeAddress>> removeSilentMember() {
+        return removeMember(logNodes.stream()
+                .filter(node -> members.contains(node.address()) && isSilent.test(node))
+                .filter(_ -> members.size() > 1)
+                .filter(_ -> Membership.getQuorum(members.size() - 1) == Membership.getQuorum(members.size())));
+    }
+
+    private Optional<List<NodeAddress>> addLiveNodes() {
+        List<NodeAddress> next = Stream.concat(members.stream(), logNodes.stream().filter(isLive).map(Node::address))
+                .distinct()
+                .toList();
+        return next.size() > members.size() ? Optional.of(next) : Optional.empty();
+    }
+
+    /**
+     * A drained replica keeps voting while log nodes that are no members yet are needed in its place: so that a commit survives
+     * any minority of the log nodes, or so that the log survives a zone.
+     */
+    private Optional<List<NodeAddress>> removeDrainedMember() {
+        int remainingCount = members.size() - 1;
+        if (remainingCount < MIN_REPLICA_COUNT || Membership.getQuorum(remainingCount) <= (logNodes.size() - 1) / 2) {
+            return Optional.empty();
+        }
+        List<NodeAddress> logAddresses = logNodes.stream().map(Node::address).toList();
+        boolean mustSurviveZone = !members.containsAll(logAddresses) && survivesZoneLoss(members) && survivesZoneLoss(logAddresses);
+        return removeMember(topology.nodes().values().stream()
+                .filter(node -> members.contains(node.address()) && !logAddresses.contains(node.address()))
+                .filter(node -> !mustSurviveZone || isSilent.test(node) || survivesZoneLoss(listMembersExcept(node))));
+    }
+
+    /** Chooses a candidate from the zone with the most members. */
+    private Optional<List<NodeAddress>> removeMember(Stream<Node> candidates) {
+        List<String> zones = listZones(members);
+        return candidates
+                .max(Comparator.comparingInt((Node node) -> Collections.frequency(zones, node.getZone()))
+                        .thenComparingInt(Node::id))
+                .map(this::listMembersExcept);
+    }
+
+    private boolean survivesZoneLoss(List<NodeAddress> addresses) {
+        List<String> zones = listZones(addresses);
+        return zones.stream()
+                .allMatch(zone -> zones.size() - Collections.frequency(zones, zone) >= Membership.getQuorum(zones.size()));
+    }
+
+    private List<String> listZones(List<NodeAddress> addresses) {
+        return addresses.stream().map(address -> zonesByAddress.getOrDefault(address, address.host())).toList();
+    }
+
+    private List<NodeAddress> listMembersExcept(Node node) {
+        return members.stream().filter(member -> !member.equals(node.address())).toList();
     }
 }

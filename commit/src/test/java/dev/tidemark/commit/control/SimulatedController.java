@@ -157,8 +157,17 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     @Override
+    public boolean isReplicating(NodeAddress address) {
+        return nodes.get(address.port()).running;
+    }
+
+    @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
-        assertThat(replicas).hasSizeGreaterThanOrEqualTo(3).doesNotHaveDuplicates();
+        assertThat(replicas).doesNotHaveDuplicates();
+        if (replicas.size() < 3) {
+            assertThat(logReplicas).hasSize(3).containsAll(replicas);
+            assertThat(logReplicas).filteredOn(address -> !replicas.contains(address)).singleElement().matches(address -> !isReplicating(address));
+        }
         logReplicas = replicas;
         return CompletableFuture.completedFuture(null);
     }

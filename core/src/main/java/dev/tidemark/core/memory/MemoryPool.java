@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *       has <em>priority</em> and keeps growing, so waiters that hold memory cannot deadlock. A few pass through the {@link BypassQueue}.
  * </ul>
  *
- * <p>It takes no lock, because event loops call it, and they are the carriers of the virtual threads that would hold the lock.
+ * <p>It takes no lock, because event loops call it, and waiting for a lock would delay all of their connections.
  */
 public final class MemoryPool {
     public static final long GUARANTEED_BYTES = 32 << 10;

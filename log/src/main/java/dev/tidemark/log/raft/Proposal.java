@@ -5,7 +5,10 @@ import com.alipay.sofa.jraft.Status;
 import dev.tidemark.log.AppendResult;
 import java.util.concurrent.CompletableFuture;
 
-/** The outcome of one proposed entry. JRaft runs it as a closure only if it gives up on the entry. */
+/**
+ * The outcome of one proposed entry. JRaft runs it as a closure only if it gives up on the entry. That is reported as
+ * indeterminate even if JRaft refused the entry before appending it.
+ */
 final class Proposal implements Closure {
     private final CompletableFuture<AppendResult> result = new CompletableFuture<>();
     private volatile long index;

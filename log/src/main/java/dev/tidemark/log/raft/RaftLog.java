@@ -18,7 +18,10 @@ import dev.tidemark.log.ReplicatedLog;
 import dev.tidemark.log.TermReport;
 import dev.tidemark.log.feed.EntryFormat;
 import dev.tidemark.log.feed.FeedServer;
+import dev.tidemark.log.rejoin.LocalReplica;
+import dev.tidemark.log.rejoin.Reinstatement;
 import dev.tidemark.log.rejoin.RejoinDecision;
+import dev.tidemark.log.rejoin.RejoinDriver;
 import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.log.rejoin.ReplicaReport;
 import dev.tidemark.log.rejoin.VoteRestriction;
@@ -43,6 +46,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +67,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final NodeAddress address;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-tick").daemon().factory());
+    private final RejoinDriver rejoinDriver = new RejoinDriver();
     private final CompletableFuture<String> clusterId;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile @Nullable RaftReplica replica;
@@ -95,11 +100,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 store,
                 new RejoinGate(
                         transport,
-                        store,
+                        new GatedReplica(),
                         options.initialReplicas(),
                         options.seeds(),
-                        this::createReport,
-                        this::raiseTerm),
+                        rejoinDriver.getExecutor(),
+                        System::nanoTime),
                 new FeedServer(transport, store.getLog(), this::findLeader),
                 new LeaderMonitor(transport),
                 new TruncationLimit());
@@ -130,7 +135,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         log.registerEndpoints();
         log.registerGauges();
         log.scheduler.scheduleWithFixedDelay(log::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        log.parts.gate().start();
+        log.rejoinDriver.startRounds(log.parts.gate());
         return log;
     }
 
@@ -196,6 +201,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         parts.gate().overrideGate();
     }
 
+    /** On the leader, returns whether the member at {@code member} has acknowledged a heartbeat within the election timeout. */
+    public boolean isReplicating(NodeAddress member) {
+        RaftReplica current = replica;
+        return member.equals(address) || (current != null && current.isReplicating(member));
+    }
+
     @VisibleForTesting
     ReplicaStore getStore() {
         return parts.store();
@@ -228,7 +239,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (isClosed.getAndSet(true)) {
             return;
         }
-        parts.gate().close();
+        rejoinDriver.close();
         RaftReplica current = replica;
         if (current != null && isServingPeers) {
             current.transferLeadership();
@@ -254,10 +265,6 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return restriction.clusterId();
     }
 
-    private void raiseTerm(long term) {
-        Objects.requireNonNull(replica).raiseTerm(term);
-    }
-
     private void registerEndpoints() {
         Transport transport = parts.transport();
         transport.register(
@@ -273,7 +280,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 TermReport.ENDPOINT,
                 request -> servePeer(current -> CompletableFuture.completedFuture(current.reportTerm())));
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
-        transport.register(ReplicaReport.ENDPOINT, request -> CompletableFuture.completedFuture(createReport()));
+        parts.gate().registerEndpoints();
+        transport.register(
+                Reinstatement.ENDPOINT,
+                request -> servePeer(current -> CompletableFuture.runAsync(() -> current.reinstateReplica(request), scheduler)
+                        .thenApply(_ -> Empty.INSTANCE)));
         transport.register(LogStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(LeaderClaim.ENDPOINT, request -> {
             Leadership leadership = findLeadership();
@@ -311,15 +322,6 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    /** Reads the pending entry first: a replica that no longer leads by then has all that it committed on a majority. */
-    private ReplicaReport createReport() {
-        RaftReplica current = replica;
-        EntryId pendingEntry = current == null ? EntryId.ORIGIN : current.getLastPendingEntry();
-        EntryId lastEntry = Comparators.max(pendingEntry, parts.store().getLastEntry());
-        return new ReplicaReport(
-                parts.store().getStateFile().getState(), lastEntry, getMembership(), findLeadership() != null);
-    }
-
     private Membership getMembership() {
         return Objects.requireNonNullElse(
                 parts.store().findMembership(), new Membership(parts.options().initialReplicas(), List.of()));
@@ -335,7 +337,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (isWaiting) {
             return LogStatus.Role.WAITING;
         }
-        if (!membership.listMembers().contains(address)) {
+        // An addition is certain only once the entry that follows the joint one is stored.
+        if (!membership.listGroups().getLast().contains(address)) {
             return LogStatus.Role.STANDBY;
         }
         return parts.gate().hasCaughtUp() ? LogStatus.Role.FOLLOWER : LogStatus.Role.CATCHING_UP;
@@ -358,5 +361,44 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 ? callReplica(action)
                 : CompletableFuture.failedFuture(new SqlException(
                         SqlState.CANNOT_CONNECT_NOW, "log replica " + address + " has not passed its rejoin gate"));
+    }
+
+    /** Raft starts on the gate's thread too, so it cannot start during a change of the state. */
+    private final class GatedReplica implements LocalReplica {
+        /** Reads the pending entry first: a replica that no longer leads by then has all that it committed on a majority. */
+        @Override
+        public ReplicaReport createReport() {
+            boolean hasCaughtUp = parts.gate().hasCaughtUp();
+            RaftReplica current = replica;
+            EntryId pendingEntry = current == null ? EntryId.ORIGIN : current.getLastPendingEntry();
+            EntryId lastEntry = Comparators.max(pendingEntry, getLastEntry());
+            return new ReplicaReport(
+                    parts.store().getStateFile().getState(), lastEntry, getMembership(), findLeadership() != null, hasCaughtUp);
+        }
+
+        @Override
+        public EntryId getLastEntry() {
+            return parts.store().getLastEntry();
+        }
+
+        @Override
+        public void updateState(UnaryOperator<ReplicaState> change) {
+            parts.store().getStateFile().updateState(change);
+        }
+
+        @Override
+        public void raiseTerm(long term) {
+            RaftReplica current = replica;
+            if (current == null) {
+                updateState(state -> state.term() < term ? state.withVote(term, null) : state);
+            } else {
+                current.raiseTerm(term);
+            }
+        }
+
+        @Override
+        public void deleteQuarantinedFiles() {
+            parts.store().deleteQuarantinedFiles();
+        }
     }
 }

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.base.Preconditions;
 import com.google.common.base.Verify;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Bytes;
@@ -19,6 +20,7 @@ import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.TermReport;
 import dev.tidemark.log.feed.EntryFormat;
+import dev.tidemark.log.rejoin.Reinstatement;
 import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
@@ -38,7 +40,10 @@ import org.slf4j.LoggerFactory;
 /** The JRaft node of a replica that the rejoin gate has admitted. Any thread may call any method. */
 final class RaftReplica implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-    /** Below the capacity of JRaft's queues, so that it never drops an entry from the middle of the chain. */
+    /**
+     * Below the capacity of JRaft's queues. JRaft still refuses entries while the unwritten ones exceed their limit in bytes; the
+     * timestamp chain then rejects the entries that follow.
+     */
     private static final int MAX_IN_FLIGHT_COUNT = 8192;
 
     private static final int EVICTIONS_PER_MEMORY_LIMIT = 4;
@@ -127,7 +132,7 @@ final class RaftReplica implements AutoCloseable {
 
     CompletableFuture<AppendResult> compareAndAppend(long term, LogEntry entry) {
         Leadership leadership = stateMachine.findLeadership();
-        if (leadership == null || leadership.term() != term || applyWaiters.getInFlightCount() >= MAX_IN_FLIGHT_COUNT) {
+        if (leadership == null || leadership.term() != term || !acceptsProposals(leadership)) {
             return CompletableFuture.completedFuture(new AppendResult.Mismatch());
         }
         return proposeEntry(term, EntryFormat.encodeEntry(entry)).getResult();
@@ -135,7 +140,7 @@ final class RaftReplica implements AutoCloseable {
 
     CompletableFuture<VoteRestriction> commitBarrier() {
         Leadership leadership = stateMachine.findLeadership();
-        if (leadership == null || applyWaiters.getInFlightCount() >= MAX_IN_FLIGHT_COUNT) {
+        if (leadership == null || !acceptsProposals(leadership)) {
             return CompletableFuture.failedFuture(Leadership.createNotLeaderError(address));
         }
         Proposal barrier = proposeEntry(leadership.term(), Bytes.EMPTY.getArray());
@@ -188,9 +193,22 @@ final class RaftReplica implements AutoCloseable {
                 node.getGroupId(), parts.store().getStateFile().getState().term());
     }
 
-    /** Takes JRaft's lock, so it may block. */
+    /** Takes JRaft's lock, so it may block. A leader does not remove itself; see {@link #acceptsProposals}. */
     void changeReplicas(List<NodeAddress> replicas, CompletableFuture<Empty> result) {
         requireLeader(stateMachine.findLeadership() != null);
+        List<NodeAddress> current = RaftConversions.toAddresses(node.getCurrentConf().getPeers());
+        // The rejoin rule relies on one group of a joint membership containing the other.
+        Preconditions.checkArgument(
+                replicas.containsAll(current) || current.containsAll(replicas),
+                "replicas %s both add to and remove from %s",
+                replicas,
+                current);
+        if (!replicas.contains(address)) {
+            Status status = node.transferLeadershipTo(PeerId.ANY_PEER);
+            throw new SqlException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "only another leader can remove " + address + "; " + (status.isOk() ? "it transfers the leadership" : status.getErrorMsg()));
+        }
         node.changePeers(new Configuration(RaftConversions.toPeers(replicas)), status -> {
             if (status.isOk()) {
                 result.complete(Empty.INSTANCE);
@@ -202,6 +220,21 @@ final class RaftReplica implements AutoCloseable {
                         "cannot change the log replicas to " + replicas + ": " + status.getErrorMsg()));
             }
         });
+    }
+
+    /** Bypasses the log, so only an operator's override may cause it. The next leader stores the membership. */
+    void reinstateReplica(Reinstatement request) {
+        List<PeerId> members = RaftConversions.toPeers(request.membership().replicas());
+        Configuration current = node.getCurrentConf();
+        if (node.getLeaderId() == null && new Configuration(members).equals(current)) {
+            LOGGER.warn("an operator's override adds {} to the log replicas {}", request.replica(), members);
+            current.addPeer(RaftConversions.toPeer(request.replica()));
+            node.resetPeers(current);
+        }
+    }
+
+    boolean isReplicating(NodeAddress member) {
+        return rpcClient.hasRecentAcknowledgment(member);
     }
 
     /** One thread calls this periodically after {@link #start}. A leader whose disk cannot keep up hands over. */
@@ -233,6 +266,14 @@ final class RaftReplica implements AutoCloseable {
         CompletableFuture<Status> shutdown = new CompletableFuture<>();
         node.shutdown(shutdown::complete);
         shutdown.join();
+    }
+
+    /**
+     * A rejoin gate asks only the members, so a leader that is none could commit with an acknowledgment that a restarted replica
+     * has forgotten. Such a leader was elected during its own removal, and steps down once that is committed.
+     */
+    private boolean acceptsProposals(Leadership leadership) {
+        return leadership.replicas().contains(address) && applyWaiters.getInFlightCount() < MAX_IN_FLIGHT_COUNT;
     }
 
     private Proposal proposeEntry(long term, byte[] payload) {

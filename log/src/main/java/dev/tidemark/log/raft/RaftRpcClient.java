@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,6 +47,8 @@ final class RaftRpcClient implements RpcClient {
     private final AtomicReference<EntryId> lastSentEntry = new AtomicReference<>(EntryId.ORIGIN);
     private final AtomicLong announcedCommitIndex = new AtomicLong();
 
+    private final Map<NodeAddress, Long> acknowledgmentNanosByPeer = new ConcurrentHashMap<>();
+
     private record Peer(NodeAddress address, AtomicLong inFlightBytes) {}
 
     RaftRpcClient(Transport transport, RejoinGate gate, LeaderMonitor leaderMonitor, PreVoteTieBreaker tieBreaker) {
@@ -63,6 +66,12 @@ final class RaftRpcClient implements RpcClient {
     /** Returns the highest index that a follower may know to be committed. The leader may not have applied it yet. */
     long getAnnouncedCommitIndex() {
         return announcedCommitIndex.get();
+    }
+
+    boolean hasRecentAcknowledgment(NodeAddress peer) {
+        Long nanos = acknowledgmentNanosByPeer.get(peer);
+        return nanos != null
+                && System.nanoTime() - nanos < TimeUnit.MILLISECONDS.toNanos(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
     }
 
     @Override
@@ -112,6 +121,9 @@ final class RaftRpcClient implements RpcClient {
         call.whenComplete((response, failure) -> {
             peer.inFlightBytes().addAndGet(-sizeBytes);
             Message result = failure == null ? response.decodeMessage() : null;
+            if (!isReplication && result instanceof AppendEntriesResponse heartbeat && heartbeat.getSuccess()) {
+                acknowledgmentNanosByPeer.put(peer.address(), System.nanoTime());
+            }
             // JRaft's callback is not reentrant, so it must not run within this method.
             if (isAtTail
                     && isRegistered.get()

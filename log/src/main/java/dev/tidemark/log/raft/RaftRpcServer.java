@@ -9,10 +9,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.log.store.EntryId;
+import dev.tidemark.transport.NodeAddress;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -160,14 +162,27 @@ final class RaftRpcServer implements AutoCloseable {
     }
 
     private Message handleVote(RequestVoteRequest request) {
-        if (!gate.permitsVoteFor(RaftConversions.getLastEntry(request))) {
-            return createError("the candidate may lack entries that the replica acknowledged before its restart");
+        NodeAddress candidate = RaftConversions.toAddress(request.getServerId());
+        return gate.answerCandidate(
+                        candidate,
+                        request.getTerm(),
+                        RaftConversions.getLastEntry(request),
+                        () -> request.getPreVote() ? handlePreVote(request, candidate) : castVote(request))
+                .orElseGet(() -> createError("the candidate may lack entries or hold a vote from before a restart"));
+    }
+
+    private Message handlePreVote(RequestVoteRequest request, NodeAddress candidate) {
+        if (tieBreaker.refusesRequest(request, System.nanoTime())) {
+            return createError("the replica has sent an equal pre-vote, and has the lower address");
         }
-        if (request.getPreVote()) {
-            return tieBreaker.refusesRequest(request, System.nanoTime())
-                    ? createError("the replica has sent an equal pre-vote, and has the lower address")
-                    : node.handlePreVoteRequest(request);
-        }
+        Message result = node.handlePreVoteRequest(request);
+        // The candidate's log reaches the restriction, which the local log does not. A higher term still makes it step down.
+        return result instanceof RequestVoteResponse response && node.getLeaderId() == null && gate.isUnknownMember(candidate)
+                ? response.toBuilder().setGranted(true).build()
+                : result;
+    }
+
+    private Message castVote(RequestVoteRequest request) {
         leaderMonitor.recordElection();
         return node.handleRequestVoteRequest(request);
     }

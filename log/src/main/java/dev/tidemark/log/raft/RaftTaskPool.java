@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
  * Runs JRaft's background tasks, except those that its append thread submits, which run on that thread.
  *
  * <p>The append thread submits one task per idle follower, which sends the new entries from memory and cannot block.
- * Running it at once saves a thread hand-off on every commit. It takes the replicator's lock under the node's lock, in
- * the same order as a step-down does.
+ * Running it at once saves a thread hand-off on every commit, but delays the leader's own disk write by those sends. It takes the
+ * replicator's lock under the node's lock, in the same order as a step-down does.
+ *
+ * <p>The callbacks of refused entries also run on that thread, some under the node's write lock. The continuations of a {@link
+ * Proposal} must therefore neither block nor call the node.
  */
 final class RaftTaskPool extends ThreadPoolExecutor {
     /** The name that JRaft 1.4.1 gives its append thread, which {@code RaftLogTest} pins. */

@@ -8,7 +8,7 @@ public sealed interface RejoinDecision {
     /** Start Raft under {@code restriction}. */
     record Admit(VoteRestriction restriction) implements RejoinDecision {}
 
-    /** Safety cannot be established without {@code nodes}, or without an operator if that list is empty. */
+    /** Safety cannot be established without {@code nodes}, or for another reason if that list is empty. */
     record Wait(List<NodeAddress> nodes, String reason) implements RejoinDecision {}
 
     /** The directory holds another cluster's data. */

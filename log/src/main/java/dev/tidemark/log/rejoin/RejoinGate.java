@@ -3,11 +3,9 @@ package dev.tidemark.log.rejoin;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidemark.core.FailStop;
+import dev.tidemark.log.rejoin.RejoinRule.Evidence;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.ReplicaState;
-import dev.tidemark.log.store.ReplicaStore;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
@@ -17,9 +15,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,55 +25,70 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Obtains a {@link VoteRestriction} for a restarted replica, from the leader if there is one and otherwise by the {@link
- * RejoinRule}, and watches the replica until its log reaches the restriction. It polls the peers on its own thread, which ends
- * then. Any thread may call any method.
+ * RejoinRule}, and answers the gates of its peers. It has no thread or clock of its own, so that a simulation can drive it.
+ * Only the executor calls {@link #runRound}, and any thread may call the other methods.
  */
-public final class RejoinGate implements AutoCloseable {
+public final class RejoinGate {
+    /** The pause between two rounds. */
+    public static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
+
+    /** How long the gate waits for all members before it fences the absent ones. All reports tolerate more old disks. */
+    public static final Duration FENCE_DELAY = Duration.ofSeconds(10);
+
+    /** Fences the target at the given term, and returns its report. */
+    private static final Endpoint<Long, ReplicaReport> FENCE =
+            Endpoint.of("log.fenceReplica", ReplicaReport.ENDPOINT.lane(), Long.class, ReplicaReport.class);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RejoinGate.class);
     private static final long REPORT_TIMEOUT_MILLIS = 500;
-    private static final long BARRIER_TIMEOUT_MILLIS = 2000;
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
+    /** For the calls that wait for a disk. */
+    private static final long WRITE_TIMEOUT_MILLIS = 2000;
+
     private static final int ROUNDS_BEFORE_WARNING = 20;
 
     private final Transport transport;
-    private final ReplicaStore store;
-    private final Supplier<ReplicaReport> localReport;
-    private final LongConsumer termRaiser;
+    private final LocalReplica replica;
+    private final Executor executor;
+    private final LongSupplier nanoClock;
     private final List<NodeAddress> seeds;
     private final Set<NodeAddress> knownNodes;
     private final CompletableFuture<VoteRestriction> admission = new CompletableFuture<>();
-    private final CountDownLatch closeSignal = new CountDownLatch(1);
-    private final Thread thread =
-            Thread.ofPlatform().name("log-rejoin").daemon().unstarted(this::runRounds);
-    private volatile @Nullable EntryId floorEntry;
-    private volatile RejoinDecision.@Nullable Wait waitDecision =
-            new RejoinDecision.Wait(List.of(), "contacting the other replicas");
     private final AtomicBoolean hasNewOverride = new AtomicBoolean();
     private final OverrideScope overrideScope = new OverrideScope();
+    /** Guards {@link #fence}, and is held during a vote, so that a report after a fence includes every earlier vote. */
+    private final Object voteLock = new Object();
+
+    private CandidacyFence fence = new CandidacyFence(0, this::requestTerm);
+    private volatile @Nullable EntryId floorEntry;
+    private volatile List<NodeAddress> reportedMembers = List.of();
+    private volatile RejoinDecision.@Nullable Wait waitDecision =
+            new RejoinDecision.Wait(List.of(), "contacting the other replicas");
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
+    private long waitStartNanos;
 
-    /** {@code termRaiser} durably raises the term of the replica after its admission. */
+    /** {@code executor} has one thread, which may block on the disk. */
     public RejoinGate(
             Transport transport,
-            ReplicaStore store,
+            LocalReplica replica,
             List<NodeAddress> initialReplicas,
             List<NodeAddress> seeds,
-            Supplier<ReplicaReport> localReport,
-            LongConsumer termRaiser) {
-        this.termRaiser = termRaiser;
+            Executor executor,
+            LongSupplier nanoClock) {
         this.transport = transport;
-        this.store = store;
-        this.localReport = localReport;
+        this.replica = replica;
         this.seeds = seeds;
+        this.executor = executor;
+        this.nanoClock = nanoClock;
         knownNodes = Sets.newLinkedHashSet(Iterables.concat(initialReplicas, seeds));
     }
 
-    public void start() {
-        thread.start();
+    public void registerEndpoints() {
+        transport.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(replica.createReport()));
+        transport.register(FENCE, term -> CompletableFuture.supplyAsync(() -> fenceReplica(term), executor));
     }
 
-    /** Completes on the gate's thread once the restriction's term is durable, or fails if the replica is refused. */
+    /** Completes on the executor once the restriction's term is durable, or fails if the replica is refused. */
     public CompletableFuture<VoteRestriction> getAdmission() {
         return admission;
     }
@@ -84,6 +97,25 @@ public final class RejoinGate implements AutoCloseable {
     public boolean permitsVoteFor(EntryId lastEntry) {
         EntryId restriction = floorEntry;
         return restriction != null && lastEntry.isAtLeast(restriction);
+    }
+
+    /** Answers a peer's request for a vote or pre-vote in {@code term} with {@code voter}, unless the gate forbids it. */
+    public <R> Optional<R> answerCandidate(NodeAddress candidate, long term, EntryId lastEntry, Supplier<R> voter) {
+        synchronized (voteLock) {
+            return permitsVoteFor(lastEntry) && fence.permitsCandidacy(candidate, term, lastEntry)
+                    ? Optional.of(voter.get())
+                    : Optional.empty();
+        }
+    }
+
+    /**
+     * Returns whether {@code candidate} is a member that the local log is too old to name. Raft would refuse its pre-vote, and a
+     * membership that needs this replica's vote would never elect a leader.
+     */
+    public boolean isUnknownMember(NodeAddress candidate) {
+        return !hasCaughtUp
+                && reportedMembers.contains(candidate)
+                && !replica.createReport().membership().listMembers().contains(candidate);
     }
 
     public boolean hasCaughtUp() {
@@ -103,46 +135,77 @@ public final class RejoinGate implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        closeSignal.countDown();
-        Uninterruptibles.joinUninterruptibly(thread);
-    }
-
-    private void runRounds() {
-        try {
-            do {
-                runRound();
-                if (permitsVoteFor(store.getLastEntry())) {
-                    finishRejoin();
-                    return;
-                }
-            } while (!admission.isCompletedExceptionally()
-                    && !Uninterruptibles.awaitUninterruptibly(closeSignal, ROUND_INTERVAL));
-        } catch (RuntimeException failure) {
-            FailStop.halt("the rejoin gate failed", failure);
-        }
-    }
-
-    private void runRound() {
+    /** Polls the peers once. Completes on the executor with whether another round must follow. */
+    public CompletableFuture<Boolean> runRound() {
         if (hasNewOverride.getAndSet(false)) {
             overrideScope.recordOverride();
         }
-        ReplicaReport local = localReport.get();
-        List<ReplicaReport> reports = collectReports(local);
-        overrideScope.recordReports(reports, System.nanoTime());
-        boolean isOverridden = overrideScope.coversAbsentPeers(local, reports, System.nanoTime());
+        ReplicaReport local = replica.createReport();
+        knownNodes.addAll(local.membership().listMembers());
+        return collectReports(ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
+                .thenComposeAsync(reports -> evaluateReports(local, reports), executor)
+                .thenApplyAsync(_ -> !finishIfCaughtUp() && !admission.isCompletedExceptionally(), executor);
+    }
+
+    private CompletableFuture<Void> evaluateReports(ReplicaReport local, List<ReplicaReport> reports) {
+        reports.forEach(report -> knownNodes.addAll(report.membership().listMembers()));
+        overrideScope.recordReports(reports, nanoClock.getAsLong());
+        boolean isOverridden = overrideScope.coversAbsentPeers(local, reports, nanoClock.getAsLong());
         RejoinRule rule = new RejoinRule(local, reports, seeds);
         NodeAddress leader = rule.findLeader();
         if (leader != null && admission.isDone()) {
             waitDecision = null;
-            return;
+            return CompletableFuture.completedFuture(null);
         }
-        RejoinDecision decision = Optional.ofNullable(leader)
-                .flatMap(node -> callPeer(node, VoteRestriction.COMMIT_BARRIER, BARRIER_TIMEOUT_MILLIS)
-                        .join())
-                .<RejoinDecision>map(RejoinDecision.Admit::new)
-                .orElseGet(() -> rule.decideDecision(isOverridden));
+        CompletableFuture<Optional<VoteRestriction>> barrier = leader == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : callPeer(leader, VoteRestriction.COMMIT_BARRIER, Empty.INSTANCE, WRITE_TIMEOUT_MILLIS);
+        return barrier.thenComposeAsync(
+                        restriction -> restriction.isPresent()
+                                ? CompletableFuture.completedFuture(new RejoinDecision.Admit(restriction.get()))
+                                : decideWithoutLeader(rule, isOverridden),
+                        executor)
+                .thenAcceptAsync(this::applyDecision, executor);
+    }
+
+    private CompletableFuture<RejoinDecision> decideWithoutLeader(RejoinRule rule, boolean isOverridden) {
+        RejoinDecision decision = rule.evaluateReports(isOverridden ? Evidence.OVERRIDE : Evidence.ALL_MEMBERS);
+        if (isOverridden && decision instanceof RejoinDecision.Admit(VoteRestriction restriction)) {
+            rule.listMembersWithoutQuorum()
+                    .forEach(member -> callPeer(
+                            member,
+                            Reinstatement.ENDPOINT,
+                            new Reinstatement(transport.getLocalAddress(), restriction.membership()),
+                            WRITE_TIMEOUT_MILLIS));
+        }
+        // A fence ends the current term, so an admitted replica uses one only to lower a floor that no report reaches.
+        if (decision.equals(waitDecision)
+                && nanoClock.getAsLong() - waitStartNanos >= FENCE_DELAY.toNanos()
+                && rule.evaluateReports(Evidence.FENCED_MEMBERS) instanceof RejoinDecision.Admit(var unfenced)
+                && !permitsVoteFor(unfenced.entry())) {
+            return decideAfterFence(unfenced.term() + 1);
+        }
+        return CompletableFuture.completedFuture(decision);
+    }
+
+    private CompletableFuture<RejoinDecision> decideAfterFence(long fenceTerm) {
+        LOGGER.warn("{} fences the absent log replicas at term {}", transport.getLocalAddress(), fenceTerm);
+        waitStartNanos = nanoClock.getAsLong();
+        ReplicaReport local = fenceReplica(fenceTerm);
+        return collectReports(FENCE, fenceTerm, WRITE_TIMEOUT_MILLIS)
+                .thenApply(reports -> new RejoinRule(local, reports, seeds).evaluateReports(Evidence.FENCED_MEMBERS));
+    }
+
+    /** Afterwards this replica helps no leader or candidacy that existed at the caller's restart, except as its report shows. */
+    private ReplicaReport fenceReplica(long fenceTerm) {
+        synchronized (voteLock) {
+            fence = new CandidacyFence(Math.max(fenceTerm, fence.getFenceTerm()), this::requestTerm);
+        }
+        replica.raiseTerm(fenceTerm);
+        return replica.createReport();
+    }
+
+    private void applyDecision(RejoinDecision decision) {
         switch (decision) {
             case RejoinDecision.Admit(VoteRestriction restriction) -> applyRestriction(restriction);
             case RejoinDecision.Wait wait -> recordWait(wait);
@@ -164,59 +227,67 @@ public final class RejoinGate implements AutoCloseable {
                 && previous != null
                 && !restriction.entry().isAtLeast(previous)) {
             // Other nodes recognize the loss only by the term, so it must rise before an election is possible.
-            termRaiser.accept(restriction.term());
+            replica.raiseTerm(restriction.term());
         }
         floorEntry = previous == null ? restriction.entry() : Comparators.min(previous, restriction.entry());
+        reportedMembers = List.copyOf(restriction.membership().listMembers());
         waitDecision = null;
         if (previous == null) {
             LOGGER.info("{} rejoins under {}", transport.getLocalAddress(), restriction);
-            store.getStateFile()
-                    .updateState(state -> new ReplicaState(
-                            state.address(),
-                            restriction.clusterId(),
-                            Math.max(state.term(), restriction.term()),
-                            state.address(),
-                            state.hasLostData()
-                                    || (state.clusterId() == null
-                                            && restriction.entry().index() > 0)));
+            replica.updateState(state -> new ReplicaState(
+                    state.address(),
+                    restriction.clusterId(),
+                    Math.max(state.term(), restriction.term()),
+                    state.address(),
+                    state.hasLostData()
+                            || (state.clusterId() == null && restriction.entry().index() > 0)));
             admission.complete(restriction);
         }
     }
 
     private void recordWait(RejoinDecision.Wait wait) {
-        unchangedRoundCount = wait.equals(waitDecision) ? unchangedRoundCount + 1 : 0;
-        waitDecision = wait;
-        if (unchangedRoundCount == ROUNDS_BEFORE_WARNING) {
+        if (!wait.equals(waitDecision)) {
+            unchangedRoundCount = 0;
+            waitStartNanos = nanoClock.getAsLong();
+        } else if (++unchangedRoundCount == ROUNDS_BEFORE_WARNING) {
             LOGGER.warn("log replica {} is waiting: {}", transport.getLocalAddress(), wait.reason());
         }
+        waitDecision = wait;
     }
 
-    private void finishRejoin() {
-        if (store.getStateFile().getState().hasLostData() && !overrideScope.hasOverride()) {
-            store.deleteQuarantinedFiles();
+    private boolean finishIfCaughtUp() {
+        if (permitsVoteFor(replica.getLastEntry())) {
+            if (replica.createReport().state().hasLostData() && !overrideScope.hasOverride()) {
+                replica.deleteQuarantinedFiles();
+            }
+            replica.updateState(state -> state.withLostData(false));
+            waitDecision = null;
+            hasCaughtUp = true;
         }
-        store.getStateFile().updateState(state -> state.withLostData(false));
-        waitDecision = null;
-        hasCaughtUp = true;
+        return hasCaughtUp;
     }
 
-    /** Also learns of the members that the reports name, for the next round. */
-    private List<ReplicaReport> collectReports(ReplicaReport local) {
-        knownNodes.addAll(local.membership().listMembers());
+    private <Q> CompletableFuture<List<ReplicaReport>> collectReports(
+            Endpoint<Q, ReplicaReport> endpoint, Q request, long timeoutMillis) {
         List<CompletableFuture<Optional<ReplicaReport>>> calls = knownNodes.stream()
-                .filter(node -> !node.equals(local.getAddress()))
-                .map(node -> callPeer(node, ReplicaReport.ENDPOINT, REPORT_TIMEOUT_MILLIS))
+                .filter(node -> !node.equals(transport.getLocalAddress()))
+                .map(node -> callPeer(node, endpoint, request, timeoutMillis))
                 .toList();
-        List<ReplicaReport> reports =
-                calls.stream().flatMap(call -> call.join().stream()).toList();
-        reports.forEach(report -> knownNodes.addAll(report.membership().listMembers()));
-        return reports;
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+                .thenApply(
+                        _ -> calls.stream().flatMap(call -> call.join().stream()).toList());
     }
 
-    private <R> CompletableFuture<Optional<R>> callPeer(
-            NodeAddress node, Endpoint<Empty, R> endpoint, long timeoutMillis) {
+    private CompletableFuture<Long> requestTerm(NodeAddress candidate) {
         return transport
-                .call(node, endpoint, Empty.INSTANCE, timeoutMillis)
+                .call(candidate, ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
+                .thenApply(report -> report.state().term());
+    }
+
+    private <Q, R> CompletableFuture<Optional<R>> callPeer(
+            NodeAddress node, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        return transport
+                .call(node, endpoint, request, timeoutMillis)
                 .thenApply(Optional::of)
                 .exceptionally(failure -> Optional.empty());
     }

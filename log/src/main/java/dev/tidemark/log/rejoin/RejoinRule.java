@@ -16,15 +16,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a restriction without a leader, from the reports of <em>all</em> members.
+ * Derives a restriction without a leader, from the reports of the members.
  *
  * <p>Every committed entry is on a majority of disks, and every vote went to a candidate that stored the term first.
- * So if one disk of each majority is intact, the highest reported term and the most up-to-date reported log cover all
+ * So if one disk of each majority reports and is intact, the highest reported term and the most up-to-date reported log cover all
  * that any replica has promised. The rule is a pure function of reports that were requested after the local restart.
  */
 final class RejoinRule {
-    /** Among fewer members, one old disk can hide that the membership has grown. */
-    private static final int MIN_REDUNDANT_MEMBER_COUNT = 3;
+    /** What stands in for the reports of absent members. */
+    enum Evidence {
+        /** Nothing, so none may be absent. */
+        ALL_MEMBERS,
+        /** Each reporter was fenced, so that no absent member can use a promise that the local replica has forgotten. */
+        FENCED_MEMBERS,
+        /** An operator accepts the loss of whatever they hold. */
+        OVERRIDE
+    }
 
     private final ReplicaReport local;
     private final List<NodeAddress> seeds;
@@ -54,8 +61,18 @@ final class RejoinRule {
                         .orElse(null);
     }
 
-    /** With {@code isOverridden}, the replicas that responded decide, whatever the absent ones may hold. */
-    RejoinDecision decideDecision(boolean isOverridden) {
+    /** Returns the members that report, if they lack a quorum that they would have with the local replica as a further member. */
+    List<NodeAddress> listMembersWithoutQuorum() {
+        Membership membership = getNewestReport().membership();
+        List<NodeAddress> members = membership.replicas();
+        List<NodeAddress> reporters = listAddresses(reports.stream().filter(report -> members.contains(report.getAddress())));
+        return membership.oldReplicas().isEmpty() && !members.contains(local.getAddress()) && 2 * reporters.size() == members.size()
+                ? reporters
+                : List.of();
+    }
+
+    RejoinDecision evaluateReports(Evidence evidence) {
+        boolean isOverridden = evidence == Evidence.OVERRIDE;
         if (foreignReports.size() > reports.size()) {
             return new RejoinDecision.Refuse("the log directory of " + local.getAddress() + " belongs to cluster "
                     + local.findClusterId() + ", but " + listAddresses(foreignReports.stream()) + " belong to cluster "
@@ -64,11 +81,21 @@ final class RejoinRule {
         if (listClusterIds().size() > 1) {
             return new RejoinDecision.Wait(List.of(), "the replicas belong to different clusters: " + listClusterIds());
         }
-        ReplicaReport newest = Collections.max(reports, Comparator.comparing(ReplicaReport::lastEntry));
-        RejoinDecision.Wait waitDecision = isOverridden ? null : findWaitDecision(newest);
+        ReplicaReport newest = getNewestReport();
+        RejoinDecision.Wait waitDecision = isOverridden ? null : findWaitDecision(newest, evidence);
         if (waitDecision != null) {
             return waitDecision;
         }
+        // No candidate may ever reach an entry that only an unelectable replica has. After a fence it cannot be committed.
+        ReplicaReport newestMember = reports.stream()
+                .filter(ReplicaReport::isElectable)
+                .max(Comparator.comparing(ReplicaReport::lastEntry))
+                .orElse(newest);
+        if (evidence == Evidence.ALL_MEMBERS && !newestMember.lastEntry().equals(newest.lastEntry())) {
+            return new RejoinDecision.Wait(
+                    List.of(), "there is no leader, and only " + newest.getAddress() + ", which is joining or leaving, has the last entry");
+        }
+        ReplicaReport floor = evidence == Evidence.FENCED_MEMBERS ? newestMember : newest;
         // A single replica draws the id of a new cluster, so that all agree on it.
         NodeAddress founder = listAddresses(reports.stream()).stream()
                 .filter(newest.membership().listMembers()::contains)
@@ -85,19 +112,22 @@ final class RejoinRule {
                 .max()
                 .orElseThrow();
         return new RejoinDecision.Admit(new VoteRestriction(
-                clusterId, isOverridden ? term + OverrideTerms.GAP : term, newest.lastEntry(), newest.membership()));
+                clusterId, isOverridden ? term + OverrideTerms.GAP : term, floor.lastEntry(), floor.membership()));
     }
 
-    private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest) {
+    private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest, Evidence evidence) {
         Membership membership = newest.membership();
         Set<NodeAddress> awaited = membership.listMembers();
         // Otherwise an intact member knows of any growth, and a silent seed has been drained or has never joined.
-        if (newest.lastEntry().index() == 0 || membership.replicas().size() < MIN_REDUNDANT_MEMBER_COUNT) {
+        boolean awaitsSeeds = newest.lastEntry().index() == 0 || mayHideGrowth(membership.replicas());
+        if (awaitsSeeds) {
             awaited.addAll(seeds);
         }
         List<NodeAddress> absent = new ArrayList<>(awaited);
         absent.removeAll(listAddresses(reports.stream()));
-        if (!absent.isEmpty()) {
+        List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
+        if (!absent.isEmpty()
+                && (evidence == Evidence.ALL_MEMBERS || awaitsSeeds || !toleratesAbsence(membership, absent, lacking))) {
             return new RejoinDecision.Wait(
                     absent, "there is no leader, and " + absent + " may hold entries that the other replicas lack");
         }
@@ -112,13 +142,36 @@ final class RejoinRule {
                             dissenters,
                             "the initial replicas of " + dissenters + " differ from " + membership.replicas());
         }
-        List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
         return membership.containsAnyMajority(lacking)
                 ? new RejoinDecision.Wait(
                         lacking,
                         "the disks of " + lacking + " are empty or damaged, and they form a majority, so acknowledged"
                                 + " entries may be lost; restore one of the disks or override the rejoin gate")
                 : null;
+    }
+
+    /** Returns whether one old disk could conceal that {@code members} have since become others. */
+    private boolean mayHideGrowth(List<NodeAddress> members) {
+        if (members.size() != 2) {
+            return members.size() == 1;
+        }
+        // Both members store every change.
+        List<ReplicaReport> memberReports = reports.stream().filter(report -> members.contains(report.getAddress())).toList();
+        return memberReports.stream().anyMatch(ReplicaReport::lacksData)
+                && memberReports.stream().noneMatch(ReplicaReport::hasCaughtUp);
+    }
+
+    /** Returns whether each quorum has an intact reporter, apart from {@code lacking} or else from one disk that may be old. */
+    private static boolean toleratesAbsence(Membership membership, List<NodeAddress> absent, List<NodeAddress> lacking) {
+        return membership.listGroups().stream().allMatch(group -> {
+            long absentCount = group.stream().filter(absent::contains).count();
+            long untrustedCount = Math.max(1, group.stream().filter(lacking::contains).count());
+            return absentCount + untrustedCount < Membership.getQuorum(group.size());
+        });
+    }
+
+    private ReplicaReport getNewestReport() {
+        return Collections.max(reports, Comparator.comparing(ReplicaReport::lastEntry));
     }
 
     private Set<String> listClusterIds() {

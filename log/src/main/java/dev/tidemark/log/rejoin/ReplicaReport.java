@@ -7,6 +7,7 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastEntry the last durable entry or, on a leader, the last entry that it has sent if that is later
  * @param membership the latest stored membership, or else the configured initial replicas
+ * @param hasCaughtUp whether its log has reached its restriction since its own start
  */
-public record ReplicaReport(ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading) {
+public record ReplicaReport(ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading, boolean hasCaughtUp) {
     public static final Endpoint<Empty, ReplicaReport> ENDPOINT = Endpoint.of(
                     "log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class)
             .withCrossLogAccess();
@@ -27,6 +29,15 @@ public record ReplicaReport(ReplicaState state, EntryId lastEntry, Membership me
     @Nullable
     String findClusterId() {
         return state.clusterId();
+    }
+
+    /**
+     * Returns false if the voters may not know the replica as a member. One that joins a sole member counts, because it may hold
+     * the only intact copy of a commit, and that member grants its pre-vote after a restart.
+     */
+    boolean isElectable() {
+        List<NodeAddress> established = membership.listGroups().getLast();
+        return (established.size() == 1 ? membership.listMembers() : established).contains(getAddress());
     }
 
     /** Returns whether the disk is known to be empty or damaged. An old disk passes for an intact one. */

@@ -21,12 +21,19 @@ public record Membership(List<NodeAddress> replicas, List<NodeAddress> oldReplic
         return members;
     }
 
-    /** Returns whether {@code nodes} contains a majority of the current or of the previous replicas. */
-    public boolean containsAnyMajority(Collection<NodeAddress> nodes) {
-        return isMajority(nodes, replicas) || isMajority(nodes, oldReplicas);
+    /** Returns the groups of which a quorum needs a majority each. */
+    public List<List<NodeAddress>> listGroups() {
+        return oldReplicas.isEmpty() ? List.of(replicas) : List.of(replicas, oldReplicas);
     }
 
-    private static boolean isMajority(Collection<NodeAddress> nodes, List<NodeAddress> group) {
-        return group.stream().filter(nodes::contains).count() > group.size() / 2;
+    /** Returns the size of a majority of {@code memberCount} members. */
+    public static int getQuorum(int memberCount) {
+        return memberCount / 2 + 1;
+    }
+
+    /** Returns whether {@code nodes} contains a majority of the current or of the previous replicas. */
+    public boolean containsAnyMajority(Collection<NodeAddress> nodes) {
+        return listGroups().stream()
+                .anyMatch(group -> group.stream().filter(nodes::contains).count() >= getQuorum(group.size()));
     }
 }

@@ -202,6 +202,23 @@ final class LogCluster implements AutoCloseable {
         return awaitLeader();
     }
 
+    /** Repeats the request after a change of leader, as the controller does. */
+    void changeReplicas(List<NodeAddress> members) {
+        waitUntil("the members " + members, () -> awaitLeader()
+                .log()
+                .changeReplicas(members)
+                .handle((_, failure) -> failure == null)
+                .join());
+    }
+
+    /** Kills a follower, removes it as the controller would, and returns its address. */
+    NodeAddress removeFollower() {
+        NodeAddress follower = listOthers(awaitConvergence().address()).getFirst();
+        killReplica(follower);
+        changeReplicas(listOthers(follower));
+        return follower;
+    }
+
     List<NodeAddress> listOthers(NodeAddress address) {
         return addresses.stream().filter(other -> !other.equals(address)).toList();
     }

@@ -140,9 +140,16 @@ class RaftLogTest {
                             .role())
                     .isEqualTo(LogStatus.Role.STANDBY);
 
-            assertThat(founder.log().changeReplicas(successors)).succeedsWithin(TIMEOUT);
+            List<NodeAddress> allReplicas = Stream.concat(Stream.of(founder.address()), successors.stream()).toList();
+            assertThat(founder.log().changeReplicas(allReplicas)).succeedsWithin(TIMEOUT);
+            assertThat(founder.log().changeReplicas(successors))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("only another leader can remove");
+            cluster.changeReplicas(successors);
             cluster.killReplica(founder.address());
             cluster.commitEntries(1, 10);
+            cluster.awaitConvergence();
             cluster.killAll();
             successors.forEach(cluster::startReplica);
 

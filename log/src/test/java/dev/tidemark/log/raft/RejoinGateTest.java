@@ -106,6 +106,7 @@ class RejoinGateTest {
                             false),
                     new EntryId(lagging.lastEntry().term(), lagging.lastEntry().index() + 100),
                     lagging.membership(),
+                    false,
                     false);
             holder.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(report));
             survivors.forEach(replica -> replica.log().awaitClusterId().join());

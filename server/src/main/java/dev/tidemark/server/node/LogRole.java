@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log replica with the sequencer and the controller that run on it while it leads. */
 final class LogRole implements ControlledLog, AutoCloseable {
+    static final String NO_MEMBER_REASON = "the log replica is not a member";
+
     private static final int PROBE_TIMEOUT_MILLIS = 5_000;
 
     private final Map<NodeAddress, NodeAddress> peerRoutes;
@@ -105,6 +107,11 @@ final class LogRole implements ControlledLog, AutoCloseable {
     }
 
     @Override
+    public boolean isReplicating(NodeAddress address) {
+        return log.isReplicating(address);
+    }
+
+    @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
         return log.changeReplicas(replicas);
     }
@@ -135,7 +142,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
         return switch (status.role()) {
             case LEADER, FOLLOWER -> null;
             case CATCHING_UP -> "the log replica copies entries";
-            case STANDBY -> "the log replica is not a member";
+            case STANDBY -> NO_MEMBER_REASON;
             case WAITING, REFUSED ->
                 status.waitReason() + (status.waitingFor().isEmpty() ? "" : "; waiting for " + status.waitingFor());
         };

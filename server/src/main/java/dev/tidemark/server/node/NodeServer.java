@@ -299,6 +299,10 @@ final class NodeServer implements AutoCloseable {
         if (logReason != null) {
             return createStatus(State.CATCHING_UP, logReason);
         }
+        // A replica that was removed while it was paused or cut off has not stored its removal.
+        if (log != null && !controller.isLogReplica()) {
+            return createStatus(State.CATCHING_UP, LogRole.NO_MEMBER_REASON);
+        }
         long servingCount = listPartitionStatuses().stream()
                 .filter(status ->
                         status.adjustForLag(controller.getLastTimestamp()).isServing()

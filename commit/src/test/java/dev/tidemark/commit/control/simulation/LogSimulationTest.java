@@ -1,0 +1,187 @@
+package dev.tidemark.commit.control.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.control.simulation.SimulatedNetwork.Filter;
+import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
+import dev.tidemark.log.rejoin.RejoinGate;
+import dev.tidemark.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the real rejoin gate and membership rule over a model of Raft. {@link SimulatedLog} checks the invariants. */
+class LogSimulationTest {
+    private static final int FAULT_COUNT = 25;
+    private static final int SCENARIO_SEED_COUNT = 20;
+    private static final long FENCE_MILLIS = RejoinGate.FENCE_DELAY.toMillis();
+
+    @Test
+    void keepsEveryCommitUnderRandomFaultsAndThenMakesProgress() {
+        Set<String> eventNames = ConcurrentHashMap.newKeySet();
+        runSeeds(Long.getLong("simulation.seeds", 1000), seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, seed % 2 == 0 ? 3 : 5);
+            RandomFaults faults = new RandomFaults(cluster);
+            faults.injectFaults(FAULT_COUNT);
+            faults.healFaults();
+            cluster.requireConvergence();
+            eventNames.addAll(cluster.eventNames);
+            if (!cluster.isGateClockFrozen) {
+                requireProgressWithoutOneReplica(cluster, faults);
+            }
+        });
+        if (Long.getLong("simulation.seed") == null) {
+            assertThat(eventNames)
+                    .containsExactlyInAnyOrder("addition", "bad disk", "barrier", "fence", "forgotten promise",
+                            "removal of a drained member", "removal of a silent member", "second bad disk");
+        }
+    }
+
+    /** The candidate's term is far above those of the reporters, so only the refusal of its requests stops it. */
+    @Test
+    void absentCandidateCannotWinWithAForgottenVote() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = startIdleLog(seed);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            NodeAddress candidate = nodes.getFirst();
+            NodeAddress voter = nodes.get(1);
+            ModelRaft raft = cluster.processes.get(candidate).raft;
+            cluster.processes.get(nodes.getLast()).raft.stepDown();
+            cluster.network.runFor(ModelRaft.ELECTION_TIMEOUT_MILLIS * 2);
+            Filter lostRequests = cluster.network.dropMessages(message -> message.kind() == Kind.VOTE);
+            for (int count = 0; count < 20; count++) {
+                raft.startPreVote();
+                cluster.network.runFor(100);
+            }
+            lostRequests.removeFilter();
+            ModelDisk diskBeforeVote = cluster.copyDisk(voter);
+            Filter delayedRequests =
+                    cluster.network.holdMessages(message -> message.kind() == Kind.VOTE && !message.target().equals(voter));
+            raft.startPreVote();
+            cluster.network.runFor(100);
+            assertThat(cluster.copyDisk(voter).state.vote()).isEqualTo(candidate);
+
+            Filter absence = cluster.network.dropMessages(message -> message.kind() == Kind.GATE && message.involves(candidate));
+            cluster.startProcess(diskBeforeVote);
+            cluster.requireProgress("the voter's admission", () -> cluster.processes.get(voter).raft != null);
+            absence.removeFilter();
+            delayedRequests.removeFilter();
+            cluster.network.runFor(1000);
+            assertThat(cluster.findLeader()).isEmpty();
+
+            // The fence does not bar the replica's later candidacies.
+            raft.startPreVote();
+            cluster.requireProgress("the election of " + candidate, raft.process::isLeading);
+            resumeLog(cluster);
+        });
+    }
+
+    @Test
+    void absentLeaderCannotCommitWithAForgottenAcknowledgment() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = startIdleLog(seed);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            NodeAddress follower = nodes.getFirst();
+            NodeAddress leader = nodes.getLast();
+            ModelRaft raft = cluster.processes.get(leader).raft;
+            ModelDisk diskBeforeAppend = cluster.copyDisk(follower);
+            Filter delayedEntries =
+                    cluster.network.holdMessages(message -> message.kind() == Kind.APPEND && !message.target().equals(follower));
+            int index = raft.leader.appendEntry(raft.getMembership());
+            cluster.network.runFor(1000);
+            cluster.network.dropMessages(
+                    message -> message.involves(leader) && (message.kind() == Kind.GATE || message.target().equals(follower)));
+            cluster.startProcess(diskBeforeAppend);
+            cluster.requireProgress("the follower's admission", () -> cluster.processes.get(follower).raft != null);
+            delayedEntries.removeFilter();
+            cluster.network.runFor(1000);
+
+            assertThat(cluster.getLastCommittedId().index()).isLessThan(index);
+            resumeLog(cluster);
+        });
+    }
+
+    /** The absent replica has the only copy of the last commits. */
+    @Test
+    void waitsWhileOneReplicaIsAbsentAndTwoOfFiveDisksAreEmpty() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 5);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            Filter partition = cluster.network.dropMessages(message -> nodes.subList(0, 2).contains(message.target()));
+            cluster.requireCommitOnAll(nodes.subList(2, 5));
+            nodes.forEach(cluster::crashProcess);
+            partition.removeFilter();
+            nodes.subList(0, 2).forEach(cluster::restartProcess);
+            nodes.subList(2, 4).forEach(address -> cluster.startProcess(new ModelDisk(address)));
+            cluster.network.runFor(3 * FENCE_MILLIS);
+            assertThat(cluster.findLeader()).isEmpty();
+
+            cluster.restartProcess(nodes.getLast());
+            cluster.requireConvergence();
+        });
+    }
+
+    /** Of three replicas, the others restart after the removal of the lost one; of five, they may restart at once. */
+    private static void requireProgressWithoutOneReplica(SimulatedLog cluster, RandomFaults faults) {
+        List<NodeAddress> survivors = new ArrayList<>(cluster.listLogNodes());
+        // An old disk may name no survivor.
+        cluster.hasSeeds |= !survivors.equals(cluster.founders);
+        boolean isOdd = survivors.size() % 2 == 1;
+        NodeAddress lost = faults.pickElement(survivors);
+        survivors.remove(lost);
+        cluster.crashProcess(lost);
+        if (survivors.size() == 2 || (isOdd && cluster.network.random.nextBoolean())) {
+            cluster.requireMembers(survivors);
+        }
+        NodeAddress damaged = faults.pickElement(survivors);
+        ModelDisk disk = faults.drawDisk(damaged);
+        // Two members that have both restarted, one of them empty, wait for their seeds.
+        if (cluster.network.random.nextBoolean() && !(disk.lacksData() && cluster.hasSeeds && survivors.size() == 2)) {
+            survivors.forEach(cluster::restartProcess);
+        }
+        cluster.startProcess(disk);
+        cluster.requireCommitOnAll(survivors);
+        cluster.restartProcess(lost);
+        cluster.requireConvergence();
+    }
+
+    /** Returns five replicas with equal logs, which append and campaign only when the test says so. */
+    private static SimulatedLog startIdleLog(long seed) {
+        SimulatedLog cluster = new SimulatedLog(seed, 5);
+        cluster.network.runFor(2000);
+        cluster.hasClients = false;
+        cluster.hasElectionTimers = false;
+        cluster.network.runFor(1000);
+        return cluster;
+    }
+
+    private static void resumeLog(SimulatedLog cluster) {
+        cluster.network.removeFilters();
+        cluster.hasClients = true;
+        cluster.hasElectionTimers = true;
+        cluster.requireConvergence();
+    }
+
+    private static List<NodeAddress> listFollowersAndLeader(SimulatedLog cluster) {
+        NodeAddress leader = cluster.findLeader().orElseThrow().getLocalAddress();
+        List<NodeAddress> nodes = new ArrayList<>(cluster.founders);
+        nodes.remove(leader);
+        nodes.add(leader);
+        return nodes;
+    }
+
+    private static void runSeeds(long seedCount, LongConsumer scenario) {
+        Long onlySeed = Long.getLong("simulation.seed");
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, seedCount)).parallel().forEach(seed -> {
+            try {
+                scenario.accept(seed);
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("failed with -Dsimulation.seed=" + seed + ": " + failure.getMessage(), failure);
+            }
+        });
+    }
+}

@@ -1,0 +1,234 @@
+package dev.tidemark.commit.control.simulation;
+
+import dev.tidemark.commit.control.LogMembership;
+import dev.tidemark.commit.control.simulation.ModelDisk.Entry;
+import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
+import dev.tidemark.commit.control.simulation.SimulatedNetwork.Message;
+import dev.tidemark.commit.format.Topology.Node;
+import dev.tidemark.log.rejoin.VoteRestriction;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.Membership;
+import dev.tidemark.transport.NodeAddress;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The leader of one term, whose membership the real {@link LogMembership} chooses. Like JRaft, it sends entries before it syncs
+ * them, keeps the acknowledgments of a follower that has restarted, and makes every change through a joint entry.
+ */
+final class ModelLeader {
+    private static final long TICK_MILLIS = 200;
+    private static final long LIVENESS_MILLIS = 2000;
+    private static final int MAX_REQUEST_ENTRY_COUNT = 16;
+
+    private final ModelRaft raft;
+    private final SimulatedLog cluster;
+    private final SimulatedNetwork network;
+    private final ModelDisk disk;
+    private final NodeAddress address;
+    private final long term;
+    private final long startMillis;
+    private final int firstIndex;
+    private final Map<NodeAddress, Peer> peers = new HashMap<>();
+    private final TreeMap<Integer, CompletableFuture<VoteRestriction>> barriersByIndex = new TreeMap<>();
+    private int commitIndex;
+    /** The membership entry that is not committed yet, or 0. */
+    private int changeIndex;
+    /** The membership whose new replicas are catching up, or none. */
+    private List<NodeAddress> nextReplicas = List.of();
+
+    private final class Peer {
+        int sentIndex = disk.entries.size();
+        int acknowledgedIndex;
+        long responseMillis = network.getMillis();
+        long heartbeatMillis = Long.MIN_VALUE;
+    }
+
+    ModelLeader(ModelRaft raft) {
+        this.raft = raft;
+        cluster = raft.process.cluster;
+        network = cluster.network;
+        disk = raft.process.disk;
+        address = raft.process.getLocalAddress();
+        term = raft.getTerm();
+        startMillis = network.getMillis();
+        firstIndex = disk.entries.size() + 1;
+        changeIndex = appendEntry(raft.getMembership());
+        scheduleAction(TICK_MILLIS, this::runTick);
+    }
+
+    boolean hasCommitted() {
+        return commitIndex >= firstIndex;
+    }
+
+    boolean acceptsProposals() {
+        return hasCommitted() && raft.getMembership().replicas().contains(address);
+    }
+
+    CompletableFuture<VoteRestriction> commitBarrier() {
+        return barriersByIndex.computeIfAbsent(appendEntry(raft.getMembership()), _ -> new CompletableFuture<>());
+    }
+
+    void failBarriers() {
+        barriersByIndex.values().forEach(barrier -> barrier.completeExceptionally(new IllegalStateException("not leading")));
+    }
+
+    void transferLeadership(NodeAddress successor) {
+        if (changeIndex == 0 && getPeer(successor).acknowledgedIndex >= commitIndex) {
+            raft.sendRequest(successor, Kind.APPEND, follower -> {
+                if (follower.getTerm() == term) {
+                    follower.startCandidacy();
+                }
+            });
+        }
+    }
+
+    int appendEntry(Membership membership) {
+        int index = disk.entries.size() + 1;
+        disk.entries.add(new Entry(new EntryId(term, index), membership));
+        scheduleAction(0, () -> listFollowers().forEach(this::sendEntries));
+        scheduleAction(network.random.nextInt(network.random.nextInt(4) == 0 ? 400 : 10), () -> {
+            disk.syncedCount = Math.max(disk.syncedCount, index);
+            advanceCommitIndex();
+        });
+        return index;
+    }
+
+    private void runTick() {
+        List<NodeAddress> responsive =
+                raft.getMembership().listMembers().stream().filter(this::isReplicating).toList();
+        if (cluster.hasElectionTimers && !ModelRaft.isQuorum(raft.getMembership(), responsive)) {
+            raft.stepDown();
+            return;
+        }
+        for (NodeAddress node : cluster.listRunningAddresses()) {
+            network.sendMessage(new Message(
+                    node, address, Kind.NODE_HEARTBEAT, () -> getPeer(node).heartbeatMillis = network.getMillis()));
+        }
+        if (changeIndex == 0) {
+            advanceMembership();
+        }
+        if (acceptsProposals() && cluster.hasClients && network.random.nextInt(3) == 0) {
+            appendEntry(raft.getMembership());
+        } else {
+            listFollowers().forEach(this::sendEntries);
+        }
+        scheduleAction(TICK_MILLIS, this::runTick);
+    }
+
+    private void advanceMembership() {
+        List<NodeAddress> current = raft.getMembership().replicas();
+        if (nextReplicas.isEmpty()) {
+            nextReplicas = new LogMembership(cluster.topology, current, this::isLive, this::isSilent).computeNext();
+            nextReplicas.stream().filter(node -> !current.contains(node)).forEach(node -> {
+                getPeer(node).responseMillis = network.getMillis();
+                getPeer(node).acknowledgedIndex = 0;
+            });
+        }
+        List<NodeAddress> added = nextReplicas.stream().filter(node -> !current.contains(node)).toList();
+        if (nextReplicas.equals(current) || !added.stream().allMatch(this::isReplicating)) {
+            nextReplicas = List.of();
+        } else if (!nextReplicas.contains(address)) {
+            transferLeadership(nextReplicas.get(network.random.nextInt(nextReplicas.size())));
+            nextReplicas = List.of();
+        } else if (added.stream().allMatch(node -> getPeer(node).acknowledgedIndex >= Math.max(1, commitIndex - 8))) {
+            cluster.checkChange(current, nextReplicas);
+            changeIndex = appendEntry(new Membership(nextReplicas, current));
+            nextReplicas = List.of();
+        }
+    }
+
+    private void sendEntries(NodeAddress follower) {
+        Peer peer = getPeer(follower);
+        EntryId previous = disk.getId(peer.sentIndex);
+        int lastIndex = Math.min(disk.entries.size(), peer.sentIndex + MAX_REQUEST_ENTRY_COUNT);
+        List<Entry> entries = List.copyOf(disk.entries.subList(peer.sentIndex, lastIndex));
+        peer.sentIndex = lastIndex;
+        raft.sendRequest(follower, Kind.APPEND, receiver -> {
+            ModelDisk receiverDisk = receiver.process.disk;
+            ModelDisk diskBeforeAppend = entries.isEmpty() ? receiverDisk : receiverDisk.copySyncedData();
+            boolean isAppended = receiver.appendEntries(term, previous, entries);
+            int retryIndex = (int) Math.max(0, Math.min(receiverDisk.entries.size(), previous.index() - 8));
+            receiver.sendResponse(raft, term, () -> {
+                peer.responseMillis = network.getMillis();
+                if (isAppended) {
+                    peer.acknowledgedIndex = Math.max(peer.acknowledgedIndex, lastIndex);
+                    advanceCommitIndex();
+                } else {
+                    peer.sentIndex = Math.min(peer.sentIndex, retryIndex);
+                }
+            });
+            if (isAppended && !entries.isEmpty()) {
+                cluster.promiseListener.recordPromise(address, diskBeforeAppend);
+            }
+        });
+    }
+
+    private void advanceCommitIndex() {
+        for (int index = disk.entries.size(); raft.leader == this && index > commitIndex && index >= firstIndex; index--) {
+            Membership membership = disk.entries.get(index - 1).membership();
+            int checkedIndex = index;
+            List<NodeAddress> holders = membership.listMembers().stream()
+                    .filter(node -> (node.equals(address) ? disk.syncedCount : getPeer(node).acknowledgedIndex) >= checkedIndex)
+                    .toList();
+            if (ModelRaft.isQuorum(membership, holders)) {
+                commitIndex = index;
+                cluster.checkCommit(disk.entries.subList(0, index), holders);
+                finishCommit(membership);
+            }
+        }
+    }
+
+    private void finishCommit(Membership membership) {
+        Membership stable = new Membership(membership.replicas(), List.of());
+        while (!barriersByIndex.isEmpty() && barriersByIndex.firstKey() <= commitIndex) {
+            Map.Entry<Integer, CompletableFuture<VoteRestriction>> barrier = barriersByIndex.pollFirstEntry();
+            cluster.recordEvent("barrier");
+            barrier.getValue()
+                    .complete(new VoteRestriction(raft.restriction.clusterId(), term, disk.getId(barrier.getKey()), stable));
+        }
+        if (changeIndex != 0 && changeIndex <= commitIndex) {
+            changeIndex = membership.equals(stable) ? 0 : appendEntry(stable);
+            if (changeIndex == 0 && !stable.replicas().contains(address)) {
+                raft.stepDown();
+            }
+        }
+    }
+
+    private Set<NodeAddress> listFollowers() {
+        Set<NodeAddress> followers = new LinkedHashSet<>(raft.getMembership().listMembers());
+        followers.addAll(nextReplicas);
+        followers.remove(address);
+        return followers;
+    }
+
+    private boolean isLive(Node node) {
+        return getPeer(node.address()).heartbeatMillis > network.getMillis() - LIVENESS_MILLIS;
+    }
+
+    private boolean isSilent(Node node) {
+        long contactMillis = Math.max(startMillis, getPeer(node.address()).heartbeatMillis);
+        return network.getMillis() - contactMillis >= LogMembership.SILENCE_MILLIS && !isReplicating(node.address());
+    }
+
+    private boolean isReplicating(NodeAddress node) {
+        return node.equals(address) || network.getMillis() - getPeer(node).responseMillis < ModelRaft.ELECTION_TIMEOUT_MILLIS;
+    }
+
+    private Peer getPeer(NodeAddress node) {
+        return peers.computeIfAbsent(node, _ -> new Peer());
+    }
+
+    private void scheduleAction(long delayMillis, Runnable action) {
+        raft.process.scheduleAction(delayMillis, () -> {
+            if (raft.leader == this) {
+                action.run();
+            }
+        });
+    }
+}
