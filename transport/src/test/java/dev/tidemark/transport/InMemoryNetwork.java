@@ -25,6 +25,7 @@ public final class InMemoryNetwork implements AutoCloseable {
     private final Map<NodeAddress, Node> nodes = new ConcurrentHashMap<>();
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, Long> delayMillisBySource = new ConcurrentHashMap<>();
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("in-memory-timeout", true), 5, TimeUnit.MILLISECONDS);
 
@@ -54,6 +55,11 @@ public final class InMemoryNetwork implements AutoCloseable {
         isolatedNodes.add(address);
     }
 
+    /** Delays all later messages that {@code source} sends. */
+    public void delayNode(NodeAddress source, long delayMillis) {
+        delayMillisBySource.put(source, delayMillis);
+    }
+
     public void healPartitions() {
         blockedLinks.clear();
         isolatedNodes.clear();
@@ -72,11 +78,16 @@ public final class InMemoryNetwork implements AutoCloseable {
         }
         ByteWriter writer = new ByteWriter(256);
         encoder.accept(writer);
-        target.executors.get(lane.ordinal()).execute(() -> {
+        Runnable delivery = () -> target.executors.get(lane.ordinal()).execute(() -> {
             if (target.isRunning()) {
                 decoder.accept(new ByteReader(writer.toByteArray()));
             }
         });
+        if (delayMillisBySource.get(source.address) instanceof Long delayMillis) {
+            timer.newTimeout(_ -> delivery.run(), delayMillis, TimeUnit.MILLISECONDS);
+        } else {
+            delivery.run();
+        }
     }
 
     private record Link(NodeAddress source, NodeAddress target) {}

@@ -279,6 +279,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         transport.register(
                 TermReport.ENDPOINT,
                 request -> servePeer(current -> CompletableFuture.completedFuture(current.reportTerm())));
+        transport.register(
+                LatencyReport.ENDPOINT,
+                request -> servePeer(current -> CompletableFuture.completedFuture(current.getBalancer().createReport())));
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         parts.gate().registerEndpoints();
         transport.register(
@@ -307,6 +310,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                         "tidemark.log.term",
                         () -> parts.store().getStateFile().getState().term())
                 .description("Current Raft term")
+                .register(parts.meters());
+        Gauge.builder("tidemark.log.members", () -> getMembership().replicas().size())
+                .description("Members of the Raft group, as this replica has stored them")
                 .register(parts.meters());
         Gauge.builder("tidemark.log.leader", () -> findLeadership() == null ? 0 : 1)
                 .description("1 on the leader, otherwise 0")

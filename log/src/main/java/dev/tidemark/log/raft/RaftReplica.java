@@ -62,6 +62,7 @@ final class RaftReplica implements AutoCloseable {
     private final ApplyWaiters applyWaiters = new ApplyWaiters();
     private final DiskLagDetector diskLagDetector = new DiskLagDetector();
     private final PauseDetector pauseDetector = new PauseDetector();
+    private final LeadershipBalancer balancer;
     private final Timer commitTimer;
 
     RaftReplica(RaftLog.Parts parts, VoteRestriction restriction) {
@@ -81,6 +82,7 @@ final class RaftReplica implements AutoCloseable {
         rpcClient = new RaftRpcClient(transport, parts.gate(), parts.leaderMonitor(), tieBreaker);
         rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), tieBreaker, parts.truncationLimit());
         confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::reportTerm);
+        balancer = new LeadershipBalancer(node, transport, parts.store(), parts.meters());
         commitTimer = createTimer("tidemark.log.commit", "Time from a proposal to its application on the leader");
     }
 
@@ -116,6 +118,10 @@ final class RaftReplica implements AutoCloseable {
 
     RaftStateMachine getStateMachine() {
         return stateMachine;
+    }
+
+    LeadershipBalancer getBalancer() {
+        return balancer;
     }
 
     RaftRpcServer getRpcServer() {
@@ -237,9 +243,10 @@ final class RaftReplica implements AutoCloseable {
         return rpcClient.hasRecentAcknowledgment(member);
     }
 
-    /** One thread calls this periodically after {@link #start}. A leader whose disk cannot keep up hands over. */
+    /** One thread calls this periodically after {@link #start}. A leader that is slow, or whose disk cannot keep up, hands over. */
     void runTick() {
         pauseDetector.recordTick(System.nanoTime());
+        balancer.runTick(stateMachine.findLeadership());
         long durableIndex = parts.store().getLastEntry().index();
         if (diskLagDetector.detectLag(System.nanoTime(), applyWaiters.getAppliedIndex(), durableIndex)
                 && stateMachine.findLeadership() != null) {

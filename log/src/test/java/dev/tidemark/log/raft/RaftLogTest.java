@@ -1,5 +1,6 @@
 package dev.tidemark.log.raft;
 
+import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.SqlException;
@@ -156,6 +157,20 @@ class RaftLogTest {
             LogCluster.Replica leader = cluster.awaitConvergence();
             assertThat(leader.stateMachine().getTimestamps()).hasSize(21);
             assertThat(leader.log().getStatus().replicas()).containsExactlyElementsOf(successors);
+        }
+    }
+
+    /** The delay is below the election timeout. */
+    @Test
+    void leaderBehindASlowLinkTransfersTheLeadership() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.commitEntries(10, 10);
+            LogCluster.Replica slow = cluster.awaitConvergence();
+            cluster.getNetwork().delayNode(slow.address(), 150);
+
+            waitUntil("another leader", () -> !cluster.awaitLeader().address().equals(slow.address()));
+            cluster.commitEntries(10, 10);
+            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps()).hasSize(20);
         }
     }
 

@@ -1,0 +1,81 @@
+package dev.tidemark.log.raft;
+
+import com.alipay.sofa.jraft.Node;
+import dev.tidemark.log.Leadership;
+import dev.tidemark.log.store.Membership;
+import dev.tidemark.log.store.ReplicaStore;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Probes the other members, and transfers the leadership when {@link SlowLeaderDetector} says so. One thread ticks it. */
+final class LeadershipBalancer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipBalancer.class);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** How long a successor that is slow from the start keeps the leadership. */
+    private static final long COOL_DOWN_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private final Node node;
+    private final ReplicaStore store;
+    private final LatencyProber prober;
+    private final Counter transferCounter;
+    private final SlowLeaderDetector detector = new SlowLeaderDetector();
+    private List<NodeAddress> members = List.of();
+    private long probeNanos = System.nanoTime();
+    private long windowStartNanos = System.nanoTime() - WINDOW_NANOS;
+    private volatile long transferNanos = System.nanoTime() - COOL_DOWN_NANOS;
+
+    LeadershipBalancer(Node node, Transport transport, ReplicaStore store, MeterRegistry meters) {
+        this.node = node;
+        this.store = store;
+        prober = new LatencyProber(transport);
+        transferCounter = Counter.builder("tidemark.log.slow.leader.transfers")
+                .description("Leadership transfers that this replica began because it was slow")
+                .register(meters);
+    }
+
+    /** Any thread may call this. */
+    LatencyReport createReport() {
+        return new LatencyReport(
+                prober.getRoundTrips(), store.getLastEntry().index(), System.nanoTime() - transferNanos < COOL_DOWN_NANOS);
+    }
+
+    void runTick(@Nullable Leadership leadership) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            windowStartNanos = nowNanos;
+            members = Optional.ofNullable(store.findMembership()).map(Membership::replicas).orElse(List.of());
+            Map<NodeAddress, LatencyReport> reports = prober.finishWindow();
+            if (leadership != null) {
+                reports.put(leadership.leader(), createReport());
+                detector.evaluateWindow(leadership, reports).ifPresent(this::transferLeadership);
+            }
+        }
+        if (nowNanos - probeNanos >= PROBE_INTERVAL_NANOS) {
+            probeNanos = nowNanos;
+            prober.sendProbes(members);
+        }
+    }
+
+    /** JRaft refuses during a membership change, and resumes the term if the transfer times out. The next window then retries. */
+    private void transferLeadership(SlowLeaderDetector.Transfer transfer) {
+        if (node.transferLeadershipTo(RaftConversions.toPeer(transfer.successor())).isOk()) {
+            LOGGER.warn(
+                    "transferring the log's leadership to {}, which reaches a majority in {} us instead of {} us",
+                    transfer.successor(),
+                    transfer.successorMicros(),
+                    transfer.leaderMicros());
+            transferNanos = System.nanoTime();
+            transferCounter.increment();
+        }
+    }
+}

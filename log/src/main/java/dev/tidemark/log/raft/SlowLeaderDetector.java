@@ -1,0 +1,78 @@
+package dev.tidemark.log.raft;
+
+import com.google.common.collect.EvictingQueue;
+import dev.tidemark.log.Leadership;
+import dev.tidemark.log.store.Membership;
+import dev.tidemark.transport.NodeAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Detects a leader that reaches a majority much more slowly than a follower would. The comparison is relative, so a cluster
+ * whose nodes are all slow keeps its leader. Not thread-safe.
+ */
+final class SlowLeaderDetector {
+    /** One pause affects at most two windows. */
+    static final int SLOW_WINDOW_COUNT = 4;
+
+    private static final int RECENT_WINDOW_COUNT = 5;
+    private static final int MIN_RATIO = 4;
+    /** Below this, scheduling noise decides the ratio. */
+    private static final long MIN_EXCESS_MICROS = 20_000;
+
+    private final Queue<Boolean> recentVerdicts = EvictingQueue.create(RECENT_WINDOW_COUNT);
+    private long term;
+    private long previousLastIndex;
+    private boolean hasLedAtFullSpeed;
+
+    /** {@code successor} reaches a majority in {@code successorMicros}, and the leader in {@code leaderMicros}. */
+    record Transfer(NodeAddress successor, long successorMicros, long leaderMicros) {}
+
+    /** Called on the leader after each window, with the reports of the members that have answered and its own. */
+    Optional<Transfer> evaluateWindow(Leadership leadership, Map<NodeAddress, LatencyReport> reports) {
+        if (leadership.term() != term) {
+            term = leadership.term();
+            recentVerdicts.clear();
+            hasLedAtFullSpeed = false;
+        }
+        long leaderMicros = computeQuorumMicros(leadership.leader(), leadership.replicas(), reports);
+        List<NodeAddress> followers = leadership.listFollowers().stream().filter(reports::containsKey).toList();
+        Optional<Transfer> transfer = followers.stream()
+                .filter(follower -> getLastIndex(reports, follower) >= previousLastIndex)
+                .map(follower -> new Transfer(follower, computeQuorumMicros(follower, leadership.replicas(), reports), leaderMicros))
+                .min(Comparator.comparingLong(Transfer::successorMicros))
+                .filter(best -> leaderMicros >= MIN_RATIO * best.successorMicros() + MIN_EXCESS_MICROS);
+        previousLastIndex = getLastIndex(reports, leadership.leader());
+        recentVerdicts.add(transfer.isPresent());
+        hasLedAtFullSpeed |= Collections.frequency(recentVerdicts, false) >= SLOW_WINDOW_COUNT;
+        // If the successor of a slow leader is slow from the start, the leader's work is the cause, and would follow a transfer.
+        boolean mayTransfer = hasLedAtFullSpeed
+                || followers.stream().map(reports::get).noneMatch(LatencyReport::hasRecentTransfer);
+        return transfer.filter(_ -> mayTransfer && Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT);
+    }
+
+    /** Returns the round trip from {@code center} to the last member that a majority needs. */
+    private static long computeQuorumMicros(NodeAddress center, List<NodeAddress> members, Map<NodeAddress, LatencyReport> reports) {
+        // A stalled process sends no probes, so only the other end of a link sees its stalls.
+        return members.stream()
+                .mapToLong(member -> member.equals(center)
+                        ? 0
+                        : Math.max(getRoundTripMicros(reports, center, member), getRoundTripMicros(reports, member, center)))
+                .sorted()
+                .toArray()[Membership.getQuorum(members.size()) - 1];
+    }
+
+    private static long getRoundTripMicros(Map<NodeAddress, LatencyReport> reports, NodeAddress source, NodeAddress target) {
+        return Optional.ofNullable(reports.get(source))
+                .map(report -> report.roundTripMicrosByPeer().get(target))
+                .orElse(LatencyProber.TIMEOUT_MICROS);
+    }
+
+    private static long getLastIndex(Map<NodeAddress, LatencyReport> reports, NodeAddress replica) {
+        return Optional.ofNullable(reports.get(replica)).map(LatencyReport::lastIndex).orElse(0L);
+    }
+}

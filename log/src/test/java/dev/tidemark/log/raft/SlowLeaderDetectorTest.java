@@ -1,0 +1,92 @@
+package dev.tidemark.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.log.Leadership;
+import dev.tidemark.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Simulates the windows of all replicas. Node 0 leads first, and a round trip takes the delay of its target. */
+class SlowLeaderDetectorTest {
+    private static final long FAST_MICROS = 300;
+    private static final long SLOW_MICROS = 40_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, SlowLeaderDetector> detectors = new HashMap<>();
+    private final Set<Integer> laggingNodes = new HashSet<>();
+    private final List<Integer> leaders = new ArrayList<>(List.of(0));
+    private long lastIndex;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void transfersFromEachSlowLeaderInTurn(int memberCount) {
+        for (int count = 1; count <= 10; count++) {
+            int slowNode = leaders.getLast();
+            runWindows(memberCount, 10, node -> node == slowNode ? SLOW_MICROS : FAST_MICROS);
+            assertThat(leaders).hasSize(count + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void transfersOnceIfTheLeadersWorkMakesItSlow(int memberCount) {
+        runWindows(memberCount, 500, node -> node == leaders.getLast() ? SLOW_MICROS : FAST_MICROS);
+        assertThat(leaders).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void keepsTheLeaderWhileAllNodesAreBusy(int memberCount) {
+        for (long meanMicros : List.of(2_000, 20_000, 100_000)) {
+            runWindows(memberCount, 3600, _ -> (long) (meanMicros * Math.exp(random.nextGaussian() / 2)));
+        }
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void keepsTheLeaderThroughShortPausesAndSlowFollowers(int memberCount) {
+        for (int count = 0; count < 10; count++) {
+            runWindows(memberCount, 2, node -> node == 0 ? LatencyProber.TIMEOUT_MICROS : FAST_MICROS);
+            runWindows(memberCount, 2, _ -> FAST_MICROS);
+        }
+        runWindows(memberCount, 20, node -> node == 1 ? SLOW_MICROS : FAST_MICROS);
+        runWindows(memberCount, 20, node -> node == 1 ? FAST_MICROS : SLOW_MICROS);
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void choosesAFollowerWhoseLogIsCurrent(int memberCount) {
+        IntStream.range(1, memberCount - 1).forEach(laggingNodes::add);
+        runWindows(memberCount, 10, node -> node == 0 ? SLOW_MICROS : FAST_MICROS);
+        assertThat(leaders).containsExactly(0, memberCount - 1);
+    }
+
+    private void runWindows(int memberCount, int windowCount, IntToLongFunction delayMicrosByNode) {
+        List<NodeAddress> members = IntStream.range(0, memberCount).mapToObj(LogCluster::createAddress).toList();
+        for (int window = 0; window < windowCount; window++) {
+            lastIndex += 100;
+            Map<NodeAddress, Long> roundTrips = new HashMap<>();
+            Map<NodeAddress, LatencyReport> reports = new HashMap<>();
+            for (int node = 0; node < memberCount; node++) {
+                roundTrips.put(members.get(node), delayMicrosByNode.applyAsLong(node));
+                boolean hasTransferred = leaders.subList(0, leaders.size() - 1).contains(node);
+                reports.put(members.get(node), new LatencyReport(roundTrips, laggingNodes.contains(node) ? 0 : lastIndex, hasTransferred));
+            }
+            detectors.computeIfAbsent(leaders.getLast(), _ -> new SlowLeaderDetector())
+                    .evaluateWindow(new Leadership("group", leaders.size(), members.get(leaders.getLast()), members), reports)
+                    .ifPresent(transfer -> leaders.add(members.indexOf(transfer.successor())));
+        }
+    }
+}
