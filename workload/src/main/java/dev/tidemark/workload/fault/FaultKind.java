@@ -20,6 +20,8 @@ public enum FaultKind {
     KILL_MINORITY,
     /** SIGKILL of every node. */
     KILL_ALL,
+    /** SIGKILL of one log replica, then of all other nodes, which restart without it. */
+    ABSENT_REPLICA,
     /** A restart with an empty data directory. */
     EMPTY_DISK,
     /** A restart with an earlier copy of the data directory. */
@@ -34,6 +36,8 @@ public enum FaultKind {
     PARTIAL_PARTITION,
     /** Each fsync of one node takes 50 to 500 ms. */
     SLOW_DISK,
+    /** One node runs for a quarter of the time, with stops of 90 to 300 ms. */
+    SLOW_NODE,
     /** Each fsync of one node fails with EIO or ENOSPC. */
     FAILED_DISK,
     /** One node's wall clock jumps forward or backward by up to 10 minutes, and later back. */
@@ -76,6 +80,7 @@ public enum FaultKind {
             RESTART,
             KILL_MINORITY,
             KILL_ALL,
+            ABSENT_REPLICA,
             EMPTY_DISK,
             OLD_DISK,
             CORRUPT_DISK,

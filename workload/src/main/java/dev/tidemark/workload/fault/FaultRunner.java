@@ -28,6 +28,11 @@ public final class FaultRunner {
     private static final int MAX_FAULT_MILLIS = 5000;
     private static final int MAX_OVERLAP_COUNT = 3;
 
+    /** Outlasts the transfer of a slow leader's leadership. */
+    private static final Duration SLOW_NODE_DURATION = Duration.ofSeconds(10);
+    /** Outlasts the start of the other nodes, and their wait for the absent replica. */
+    private static final Duration ABSENT_REPLICA_DURATION = Duration.ofSeconds(35);
+
     private final FaultyCluster cluster;
     private final RandomGenerator random;
     private final StallMonitor stalls;
@@ -80,7 +85,11 @@ public final class FaultRunner {
         stalls.takeWindowStallMillis();
         FaultyCluster.Repair repair = injectFault(kind, targets);
         Uninterruptibles.sleepUninterruptibly(
-                FaultKind.LONG_KINDS.contains(kind) ? longFaultDuration : drawFaultDuration());
+                switch (kind) {
+                    case SLOW_NODE -> SLOW_NODE_DURATION;
+                    case ABSENT_REPLICA -> ABSENT_REPLICA_DURATION;
+                    default -> FaultKind.LONG_KINDS.contains(kind) ? longFaultDuration : drawFaultDuration();
+                });
         return finishFault(
                 kind.getLabel() + (hitsLeader ? " (leader)" : ""),
                 targetIds,
@@ -206,6 +215,7 @@ public final class FaultRunner {
                 candidates.removeIf(node -> !node.hasRole("log"));
                 yield candidates.subList(0, Math.max(1, (candidates.size() - 1) / 2));
             }
+            case ABSENT_REPLICA -> candidates.stream().filter(node -> node.hasRole("log")).limit(1).toList();
             case LONG_LOG_OUTAGE -> {
                 candidates.removeIf(node -> !node.hasRole("log"));
                 yield candidates.subList(0, candidates.size() / 2 + 1);

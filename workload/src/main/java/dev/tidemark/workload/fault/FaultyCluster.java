@@ -34,6 +34,9 @@ public final class FaultyCluster implements AutoCloseable {
     private static final int ENOSPC = 28;
     private static final Duration OLD_DISK_AGE = Duration.ofSeconds(6);
 
+    /** Outlasts an election and the silence after which the log removes a member. */
+    private static final Duration REMOVAL_DELAY = Duration.ofSeconds(8);
+
     private final ClusterOptions options;
     private final Set<FaultKind> kinds;
     private final SyscallFaults syscalls;
@@ -192,6 +195,20 @@ public final class FaultyCluster implements AutoCloseable {
             case PAUSE, LONG_PAUSE -> {
                 Subprocess.runCommand("kill", "-STOP", String.valueOf(node.requirePid()));
                 yield () -> Subprocess.runCommand("kill", "-CONT", String.valueOf(node.requirePid()));
+            }
+            case SLOW_NODE -> new ProcessThrottle(node.requirePid(), Duration.ofMillis(random.nextInt(90, 300)));
+            case ABSENT_REPLICA -> {
+                killNodes(targets, () -> {});
+                // Of three replicas, the others can restart only after the removal of the absent one.
+                if (nodes.stream().filter(other -> other.hasRole("log")).count() < 5 || random.nextBoolean()) {
+                    Uninterruptibles.sleepUninterruptibly(REMOVAL_DELAY);
+                }
+                List<ReportedNode> others = nodes.stream().filter(other -> !other.equals(node)).toList();
+                Repair repair = killNodes(others, () -> {});
+                for (ReportedNode other : others) {
+                    startNode(other.id());
+                }
+                yield repair;
             }
             case RESTART -> {
                 cluster.runClusterCommand("stop", "--node", node.id());
