@@ -7,9 +7,7 @@ import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,18 +24,15 @@ public final class LogMembership {
     private final List<NodeAddress> members;
     private final Predicate<Node> isLive;
     private final Predicate<Node> isSilent;
-    private final Map<NodeAddress, String> zonesByAddress = new HashMap<>();
 
     /** {@code isSilent} accepts a node that has sent no heartbeat for {@link #SILENCE_MILLIS} and does not replicate either. */
-    public LogMembership(Topology topology, List<NodeAddress> members, Predicate<Node> isLive, Predicate<Node> isSilent) {
+    public LogMembership(
+            Topology topology, List<NodeAddress> members, Predicate<Node> isLive, Predicate<Node> isSilent) {
         this.topology = topology;
         this.members = members;
         this.isLive = isLive;
         this.isSilent = isSilent;
         logNodes = topology.listNodes(Role.LOG);
-        // A log node may have taken the address of a drained one.
-        Stream.concat(topology.nodes().values().stream(), logNodes.stream())
-                .forEach(node -> zonesByAddress.put(node.address(), node.getZone()));
     }
 
     static List<NodeAddress> computeNext(Topology topology, NodeHealth health, ControlledLog log) {
@@ -51,7 +46,10 @@ public final class LogMembership {
 
     /** Returns the membership after the next change, or the current one. A founder that has never sent a heartbeat stays. */
     public List<NodeAddress> computeNext() {
-        return removeSilentMember().or(this::addLiveNodes).or(this::removeDrainedMember).orElse(members);
+        return removeSilentMember()
+                .or(this::addLiveNodes)
+                .or(this::removeDrainedMember)
+                .orElse(members);
     }
 
     /** Afterwards no quorum includes the silent replica, so the rejoin gates of the others do not need its report. */
@@ -63,7 +61,8 @@ public final class LogMembership {
     }
 
     private Optional<List<NodeAddress>> addLiveNodes() {
-        List<NodeAddress> next = Stream.concat(members.stream(), logNodes.stream().filter(isLive).map(Node::address))
+        List<NodeAddress> next = Stream.concat(
+                        members.stream(), logNodes.stream().filter(isLive).map(Node::address))
                 .distinct()
                 .toList();
         return next.size() > members.size() ? Optional.of(next) : Optional.empty();
@@ -79,7 +78,8 @@ public final class LogMembership {
             return Optional.empty();
         }
         List<NodeAddress> logAddresses = logNodes.stream().map(Node::address).toList();
-        boolean mustSurviveZone = !members.containsAll(logAddresses) && survivesZoneLoss(members) && survivesZoneLoss(logAddresses);
+        boolean mustSurviveZone =
+                !members.containsAll(logAddresses) && survivesZoneLoss(members) && survivesZoneLoss(logAddresses);
         return removeMember(topology.nodes().values().stream()
                 .filter(node -> members.contains(node.address()) && !logAddresses.contains(node.address()))
                 .filter(node -> !mustSurviveZone || isSilent.test(node) || survivesZoneLoss(listMembersExcept(node))));
@@ -95,13 +95,11 @@ public final class LogMembership {
     }
 
     private boolean survivesZoneLoss(List<NodeAddress> addresses) {
-        List<String> zones = listZones(addresses);
-        return zones.stream()
-                .allMatch(zone -> zones.size() - Collections.frequency(zones, zone) >= Membership.getQuorum(zones.size()));
+        return Redundancy.countSurvivedZoneFailures(listZones(addresses), Membership.getQuorum(addresses.size())) > 0;
     }
 
     private List<String> listZones(List<NodeAddress> addresses) {
-        return addresses.stream().map(address -> zonesByAddress.getOrDefault(address, address.host())).toList();
+        return addresses.stream().map(topology::getZoneOfAddress).toList();
     }
 
     private List<NodeAddress> listMembersExcept(Node node) {

@@ -19,9 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LogMembershipTest {
     /** Node ids are single digits, and {@code zones} has one letter per node. */
     @ParameterizedTest(name = "{0}")
-    @CsvSource(
-            delimiter = '|',
-            textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
             # description                                          | zones   | members | drained | silent | expected
             three members become two                               | abc     | 123     | ''      | 2      | 13
             two members stay                                       | abc     | 13      | ''      | 23     | 13
@@ -46,7 +44,9 @@ class LogMembershipTest {
             nodes.put(id, new Node(id, new NodeAddress("node", id), roles, zones.substring(id - 1, id)));
         }
         Topology topology = new Topology(1, nodes, List.of());
-        List<NodeAddress> current = members.chars().mapToObj(digit -> new NodeAddress("node", digit - '0')).toList();
+        List<NodeAddress> current = members.chars()
+                .mapToObj(digit -> new NodeAddress("node", digit - '0'))
+                .toList();
         for (int step = 0; step < 5; step++) {
             current = new LogMembership(
                             topology,
@@ -55,7 +55,9 @@ class LogMembershipTest {
                             node -> silent.contains(String.valueOf(node.id())))
                     .computeNext();
         }
-        assertThat(current.stream().map(address -> String.valueOf(address.port())).collect(Collectors.joining()))
+        assertThat(current.stream()
+                        .map(address -> String.valueOf(address.port()))
+                        .collect(Collectors.joining()))
                 .as(description)
                 .isEqualTo(expected);
     }

@@ -166,7 +166,10 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         assertThat(replicas).doesNotHaveDuplicates();
         if (replicas.size() < 3) {
             assertThat(logReplicas).hasSize(3).containsAll(replicas);
-            assertThat(logReplicas).filteredOn(address -> !replicas.contains(address)).singleElement().matches(address -> !isReplicating(address));
+            assertThat(logReplicas)
+                    .filteredOn(address -> !replicas.contains(address))
+                    .singleElement()
+                    .matches(address -> !isReplicating(address));
         }
         logReplicas = replicas;
         return CompletableFuture.completedFuture(null);

@@ -46,14 +46,18 @@ final class LeadershipBalancer {
     /** Any thread may call this. */
     LatencyReport createReport() {
         return new LatencyReport(
-                prober.getRoundTrips(), store.getLastEntry().index(), System.nanoTime() - transferNanos < COOL_DOWN_NANOS);
+                prober.getRoundTrips(),
+                store.getLastEntry().index(),
+                System.nanoTime() - transferNanos < COOL_DOWN_NANOS);
     }
 
     void runTick(@Nullable Leadership leadership) {
         long nowNanos = System.nanoTime();
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             windowStartNanos = nowNanos;
-            members = Optional.ofNullable(store.findMembership()).map(Membership::replicas).orElse(List.of());
+            members = Optional.ofNullable(store.findMembership())
+                    .map(Membership::replicas)
+                    .orElse(List.of());
             Map<NodeAddress, LatencyReport> reports = prober.finishWindow();
             if (leadership != null) {
                 reports.put(leadership.leader(), createReport());
@@ -68,7 +72,8 @@ final class LeadershipBalancer {
 
     /** JRaft refuses during a membership change, and resumes the term if the transfer times out. The next window then retries. */
     private void transferLeadership(SlowLeaderDetector.Transfer transfer) {
-        if (node.transferLeadershipTo(RaftConversions.toPeer(transfer.successor())).isOk()) {
+        if (node.transferLeadershipTo(RaftConversions.toPeer(transfer.successor()))
+                .isOk()) {
             LOGGER.warn(
                     "transferring the log's leadership to {}, which reaches a majority in {} us instead of {} us",
                     transfer.successor(),

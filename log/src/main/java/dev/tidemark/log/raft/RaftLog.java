@@ -281,13 +281,15 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 request -> servePeer(current -> CompletableFuture.completedFuture(current.reportTerm())));
         transport.register(
                 LatencyReport.ENDPOINT,
-                request -> servePeer(current -> CompletableFuture.completedFuture(current.getBalancer().createReport())));
+                request -> servePeer(current ->
+                        CompletableFuture.completedFuture(current.getBalancer().createReport())));
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         parts.gate().registerEndpoints();
         transport.register(
                 Reinstatement.ENDPOINT,
-                request -> servePeer(current -> CompletableFuture.runAsync(() -> current.reinstateReplica(request), scheduler)
-                        .thenApply(_ -> Empty.INSTANCE)));
+                request -> servePeer(
+                        current -> CompletableFuture.runAsync(() -> current.reinstateReplica(request), scheduler)
+                                .thenApply(_ -> Empty.INSTANCE)));
         transport.register(LogStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(LeaderClaim.ENDPOINT, request -> {
             Leadership leadership = findLeadership();
@@ -379,7 +381,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             EntryId pendingEntry = current == null ? EntryId.ORIGIN : current.getLastPendingEntry();
             EntryId lastEntry = Comparators.max(pendingEntry, getLastEntry());
             return new ReplicaReport(
-                    parts.store().getStateFile().getState(), lastEntry, getMembership(), findLeadership() != null, hasCaughtUp);
+                    parts.store().getStateFile().getState(),
+                    lastEntry,
+                    getMembership(),
+                    findLeadership() != null,
+                    hasCaughtUp);
         }
 
         @Override

@@ -202,7 +202,8 @@ final class RaftReplica implements AutoCloseable {
     /** Takes JRaft's lock, so it may block. A leader does not remove itself; see {@link #acceptsProposals}. */
     void changeReplicas(List<NodeAddress> replicas, CompletableFuture<Empty> result) {
         requireLeader(stateMachine.findLeadership() != null);
-        List<NodeAddress> current = RaftConversions.toAddresses(node.getCurrentConf().getPeers());
+        List<NodeAddress> current =
+                RaftConversions.toAddresses(node.getCurrentConf().getPeers());
         // The rejoin rule relies on one group of a joint membership containing the other.
         Preconditions.checkArgument(
                 replicas.containsAll(current) || current.containsAll(replicas),
@@ -213,7 +214,8 @@ final class RaftReplica implements AutoCloseable {
             Status status = node.transferLeadershipTo(PeerId.ANY_PEER);
             throw new SqlException(
                     SqlState.CANNOT_CONNECT_NOW,
-                    "only another leader can remove " + address + "; " + (status.isOk() ? "it transfers the leadership" : status.getErrorMsg()));
+                    "only another leader can remove " + address + "; "
+                            + (status.isOk() ? "it transfers the leadership" : status.getErrorMsg()));
         }
         node.changePeers(new Configuration(RaftConversions.toPeers(replicas)), status -> {
             if (status.isOk()) {
@@ -231,11 +233,10 @@ final class RaftReplica implements AutoCloseable {
     /** Bypasses the log, so only an operator's override may cause it. The next leader stores the membership. */
     void reinstateReplica(Reinstatement request) {
         List<PeerId> members = RaftConversions.toPeers(request.membership().replicas());
-        Configuration current = node.getCurrentConf();
-        if (node.getLeaderId() == null && new Configuration(members).equals(current)) {
+        if (node.getLeaderId() == null && new Configuration(members).equals(node.getCurrentConf())) {
             LOGGER.warn("an operator's override adds {} to the log replicas {}", request.replica(), members);
-            current.addPeer(RaftConversions.toPeer(request.replica()));
-            node.resetPeers(current);
+            node.resetPeers(new Configuration(
+                    RaftConversions.toPeers(request.getNextMembership().replicas())));
         }
     }
 

@@ -176,8 +176,11 @@ final class RaftRpcServer implements AutoCloseable {
             return createError("the replica has sent an equal pre-vote, and has the lower address");
         }
         Message result = node.handlePreVoteRequest(request);
-        // The candidate's log reaches the restriction, which the local log does not. A higher term still makes it step down.
-        return result instanceof RequestVoteResponse response && node.getLeaderId() == null && gate.isUnknownMember(candidate)
+        // The candidate's log reaches the restriction, which the local log does not. A higher term still makes it step
+        // down.
+        return result instanceof RequestVoteResponse response
+                        && node.getLeaderId() == null
+                        && gate.vouchesForMember(candidate)
                 ? response.toBuilder().setGranted(true).build()
                 : result;
     }

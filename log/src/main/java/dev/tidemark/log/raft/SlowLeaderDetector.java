@@ -40,39 +40,48 @@ final class SlowLeaderDetector {
             hasLedAtFullSpeed = false;
         }
         long leaderMicros = computeQuorumMicros(leadership.leader(), leadership.replicas(), reports);
-        List<NodeAddress> followers = leadership.listFollowers().stream().filter(reports::containsKey).toList();
+        List<NodeAddress> followers =
+                leadership.listFollowers().stream().filter(reports::containsKey).toList();
         Optional<Transfer> transfer = followers.stream()
                 .filter(follower -> getLastIndex(reports, follower) >= previousLastIndex)
-                .map(follower -> new Transfer(follower, computeQuorumMicros(follower, leadership.replicas(), reports), leaderMicros))
+                .map(follower -> new Transfer(
+                        follower, computeQuorumMicros(follower, leadership.replicas(), reports), leaderMicros))
                 .min(Comparator.comparingLong(Transfer::successorMicros))
                 .filter(best -> leaderMicros >= MIN_RATIO * best.successorMicros() + MIN_EXCESS_MICROS);
         previousLastIndex = getLastIndex(reports, leadership.leader());
         recentVerdicts.add(transfer.isPresent());
         hasLedAtFullSpeed |= Collections.frequency(recentVerdicts, false) >= SLOW_WINDOW_COUNT;
-        // If the successor of a slow leader is slow from the start, the leader's work is the cause, and would follow a transfer.
-        boolean mayTransfer = hasLedAtFullSpeed
-                || followers.stream().map(reports::get).noneMatch(LatencyReport::hasRecentTransfer);
+        // If the successor of a slow leader is slow from the start, the leader's work is the cause, and would follow a
+        // transfer.
+        boolean mayTransfer =
+                hasLedAtFullSpeed || followers.stream().map(reports::get).noneMatch(LatencyReport::hasRecentTransfer);
         return transfer.filter(_ -> mayTransfer && Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT);
     }
 
     /** Returns the round trip from {@code center} to the last member that a majority needs. */
-    private static long computeQuorumMicros(NodeAddress center, List<NodeAddress> members, Map<NodeAddress, LatencyReport> reports) {
+    private static long computeQuorumMicros(
+            NodeAddress center, List<NodeAddress> members, Map<NodeAddress, LatencyReport> reports) {
         // A stalled process sends no probes, so only the other end of a link sees its stalls.
         return members.stream()
                 .mapToLong(member -> member.equals(center)
                         ? 0
-                        : Math.max(getRoundTripMicros(reports, center, member), getRoundTripMicros(reports, member, center)))
+                        : Math.max(
+                                getRoundTripMicros(reports, center, member),
+                                getRoundTripMicros(reports, member, center)))
                 .sorted()
                 .toArray()[Membership.getQuorum(members.size()) - 1];
     }
 
-    private static long getRoundTripMicros(Map<NodeAddress, LatencyReport> reports, NodeAddress source, NodeAddress target) {
+    private static long getRoundTripMicros(
+            Map<NodeAddress, LatencyReport> reports, NodeAddress source, NodeAddress target) {
         return Optional.ofNullable(reports.get(source))
                 .map(report -> report.roundTripMicrosByPeer().get(target))
                 .orElse(LatencyProber.TIMEOUT_MICROS);
     }
 
     private static long getLastIndex(Map<NodeAddress, LatencyReport> reports, NodeAddress replica) {
-        return Optional.ofNullable(reports.get(replica)).map(LatencyReport::lastIndex).orElse(0L);
+        return Optional.ofNullable(reports.get(replica))
+                .map(LatencyReport::lastIndex)
+                .orElse(0L);
     }
 }

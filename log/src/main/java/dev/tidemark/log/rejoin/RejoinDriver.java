@@ -28,12 +28,15 @@ public final class RejoinDriver implements AutoCloseable {
     }
 
     private void runRound(RejoinGate gate) {
-        CompletableFuture.completedFuture(gate).thenCompose(RejoinGate::runRound).whenComplete((needsRound, failure) -> {
-            if (failure != null) {
-                FailStop.halt("the rejoin gate failed", failure);
-            } else if (needsRound) {
-                executor.schedule(() -> runRound(gate), RejoinGate.ROUND_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            }
-        });
+        CompletableFuture.completedFuture(gate)
+                .thenCompose(RejoinGate::runRound)
+                .whenComplete((needsRound, failure) -> {
+                    if (failure != null) {
+                        FailStop.halt("the rejoin gate failed", failure);
+                    } else if (needsRound) {
+                        executor.schedule(
+                                () -> runRound(gate), RejoinGate.ROUND_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                    }
+                });
     }
 }

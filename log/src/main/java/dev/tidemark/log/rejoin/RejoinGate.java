@@ -109,13 +109,11 @@ public final class RejoinGate {
     }
 
     /**
-     * Returns whether {@code candidate} is a member that the local log is too old to name. Raft would refuse its pre-vote, and a
-     * membership that needs this replica's vote would never elect a leader.
+     * Returns whether the peers have reported {@code candidate} as a member, and the local log may be too old to name it. Raft would
+     * then refuse its pre-vote, and a membership that needs this replica's vote would never elect a leader.
      */
-    public boolean isUnknownMember(NodeAddress candidate) {
-        return !hasCaughtUp
-                && reportedMembers.contains(candidate)
-                && !replica.createReport().membership().listMembers().contains(candidate);
+    public boolean vouchesForMember(NodeAddress candidate) {
+        return reportedMembers.contains(candidate) && !permitsVoteFor(replica.getLastEntry());
     }
 
     public boolean hasCaughtUp() {
@@ -165,19 +163,23 @@ public final class RejoinGate {
                                 ? CompletableFuture.completedFuture(new RejoinDecision.Admit(restriction.get()))
                                 : decideWithoutLeader(rule, isOverridden),
                         executor)
-                .thenAcceptAsync(this::applyDecision, executor);
+                .thenAcceptAsync(
+                        decision -> {
+                            applyDecision(decision);
+                            if (isOverridden
+                                    && admission.isDone()
+                                    && rule.findReinstatement() instanceof Reinstatement request) {
+                                request.getNextMembership()
+                                        .replicas()
+                                        .forEach(member -> callPeer(
+                                                member, Reinstatement.ENDPOINT, request, WRITE_TIMEOUT_MILLIS));
+                            }
+                        },
+                        executor);
     }
 
     private CompletableFuture<RejoinDecision> decideWithoutLeader(RejoinRule rule, boolean isOverridden) {
         RejoinDecision decision = rule.evaluateReports(isOverridden ? Evidence.OVERRIDE : Evidence.ALL_MEMBERS);
-        if (isOverridden && decision instanceof RejoinDecision.Admit(VoteRestriction restriction)) {
-            rule.listMembersWithoutQuorum()
-                    .forEach(member -> callPeer(
-                            member,
-                            Reinstatement.ENDPOINT,
-                            new Reinstatement(transport.getLocalAddress(), restriction.membership()),
-                            WRITE_TIMEOUT_MILLIS));
-        }
         // A fence ends the current term, so an admitted replica uses one only to lower a floor that no report reaches.
         if (decision.equals(waitDecision)
                 && nanoClock.getAsLong() - waitStartNanos >= FENCE_DELAY.toNanos()
@@ -274,8 +276,8 @@ public final class RejoinGate {
                 .map(node -> callPeer(node, endpoint, request, timeoutMillis))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-                .thenApply(
-                        _ -> calls.stream().flatMap(call -> call.join().stream()).toList());
+                .thenApply(_ ->
+                        calls.stream().flatMap(call -> call.join().stream()).toList());
     }
 
     private CompletableFuture<Long> requestTerm(NodeAddress candidate) {

@@ -61,14 +61,27 @@ final class RejoinRule {
                         .orElse(null);
     }
 
-    /** Returns the members that report, if they lack a quorum that they would have with the local replica as a further member. */
-    List<NodeAddress> listMembersWithoutQuorum() {
-        Membership membership = getNewestReport().membership();
+    /**
+     * Returns the replica that must become a member before an override can lead to an election, or null: one that is no member but
+     * alone has the last entry, or the local one if the members lack exactly its vote.
+     */
+    @Nullable
+    Reinstatement findReinstatement() {
+        ReplicaReport newest = getNewestReport();
+        Membership membership = newest.membership();
         List<NodeAddress> members = membership.replicas();
-        List<NodeAddress> reporters = listAddresses(reports.stream().filter(report -> members.contains(report.getAddress())));
-        return membership.oldReplicas().isEmpty() && !members.contains(local.getAddress()) && 2 * reporters.size() == members.size()
-                ? reporters
-                : List.of();
+        if (!membership.oldReplicas().isEmpty()) {
+            return null;
+        }
+        if (!getNewestElectableReport().lastEntry().equals(newest.lastEntry())) {
+            return new Reinstatement(newest.getAddress(), membership);
+        }
+        long reporterCount = reports.stream()
+                .filter(report -> members.contains(report.getAddress()))
+                .count();
+        return !members.contains(local.getAddress()) && 2 * reporterCount == members.size()
+                ? new Reinstatement(local.getAddress(), membership)
+                : null;
     }
 
     RejoinDecision evaluateReports(Evidence evidence) {
@@ -86,16 +99,16 @@ final class RejoinRule {
         if (waitDecision != null) {
             return waitDecision;
         }
-        // No candidate may ever reach an entry that only an unelectable replica has. After a fence it cannot be committed.
-        ReplicaReport newestMember = reports.stream()
-                .filter(ReplicaReport::isElectable)
-                .max(Comparator.comparing(ReplicaReport::lastEntry))
-                .orElse(newest);
-        if (evidence == Evidence.ALL_MEMBERS && !newestMember.lastEntry().equals(newest.lastEntry())) {
+        // No candidate may ever reach an entry that only an unelectable replica has. After a fence it cannot be
+        // committed.
+        ReplicaReport electable = getNewestElectableReport();
+        if (evidence == Evidence.ALL_MEMBERS && !electable.lastEntry().equals(newest.lastEntry())) {
             return new RejoinDecision.Wait(
-                    List.of(), "there is no leader, and only " + newest.getAddress() + ", which is joining or leaving, has the last entry");
+                    List.of(),
+                    "there is no leader, and only " + newest.getAddress()
+                            + ", which is joining or leaving, has the last entry");
         }
-        ReplicaReport floor = evidence == Evidence.FENCED_MEMBERS ? newestMember : newest;
+        ReplicaReport floor = evidence == Evidence.FENCED_MEMBERS ? electable : newest;
         // A single replica draws the id of a new cluster, so that all agree on it.
         NodeAddress founder = listAddresses(reports.stream()).stream()
                 .filter(newest.membership().listMembers()::contains)
@@ -111,8 +124,11 @@ final class RejoinRule {
                 .mapToLong(report -> report.state().term())
                 .max()
                 .orElseThrow();
+        Membership membership = isOverridden && findReinstatement() instanceof Reinstatement reinstatement
+                ? reinstatement.getNextMembership()
+                : floor.membership();
         return new RejoinDecision.Admit(new VoteRestriction(
-                clusterId, isOverridden ? term + OverrideTerms.GAP : term, floor.lastEntry(), floor.membership()));
+                clusterId, isOverridden ? term + OverrideTerms.GAP : term, floor.lastEntry(), membership));
     }
 
     private RejoinDecision.@Nullable Wait findWaitDecision(ReplicaReport newest, Evidence evidence) {
@@ -127,7 +143,9 @@ final class RejoinRule {
         absent.removeAll(listAddresses(reports.stream()));
         List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
         if (!absent.isEmpty()
-                && (evidence == Evidence.ALL_MEMBERS || awaitsSeeds || !toleratesAbsence(membership, absent, lacking))) {
+                && (evidence == Evidence.ALL_MEMBERS
+                        || awaitsSeeds
+                        || !toleratesAbsence(membership, absent, lacking))) {
             return new RejoinDecision.Wait(
                     absent, "there is no leader, and " + absent + " may hold entries that the other replicas lack");
         }
@@ -156,22 +174,33 @@ final class RejoinRule {
             return members.size() == 1;
         }
         // Both members store every change.
-        List<ReplicaReport> memberReports = reports.stream().filter(report -> members.contains(report.getAddress())).toList();
+        List<ReplicaReport> memberReports = reports.stream()
+                .filter(report -> members.contains(report.getAddress()))
+                .toList();
         return memberReports.stream().anyMatch(ReplicaReport::lacksData)
                 && memberReports.stream().noneMatch(ReplicaReport::hasCaughtUp);
     }
 
     /** Returns whether each quorum has an intact reporter, apart from {@code lacking} or else from one disk that may be old. */
-    private static boolean toleratesAbsence(Membership membership, List<NodeAddress> absent, List<NodeAddress> lacking) {
+    private static boolean toleratesAbsence(
+            Membership membership, List<NodeAddress> absent, List<NodeAddress> lacking) {
         return membership.listGroups().stream().allMatch(group -> {
             long absentCount = group.stream().filter(absent::contains).count();
-            long untrustedCount = Math.max(1, group.stream().filter(lacking::contains).count());
+            long untrustedCount =
+                    Math.max(1, group.stream().filter(lacking::contains).count());
             return absentCount + untrustedCount < Membership.getQuorum(group.size());
         });
     }
 
     private ReplicaReport getNewestReport() {
         return Collections.max(reports, Comparator.comparing(ReplicaReport::lastEntry));
+    }
+
+    private ReplicaReport getNewestElectableReport() {
+        return reports.stream()
+                .filter(ReplicaReport::isElectable)
+                .max(Comparator.comparing(ReplicaReport::lastEntry))
+                .orElseGet(this::getNewestReport);
     }
 
     private Set<String> listClusterIds() {

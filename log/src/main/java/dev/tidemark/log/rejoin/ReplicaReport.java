@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param membership the latest stored membership, or else the configured initial replicas
  * @param hasCaughtUp whether its log has reached its restriction since its own start
  */
-public record ReplicaReport(ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading, boolean hasCaughtUp) {
+public record ReplicaReport(
+        ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading, boolean hasCaughtUp) {
     public static final Endpoint<Empty, ReplicaReport> ENDPOINT = Endpoint.of(
                     "log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class)
             .withCrossLogAccess();

@@ -105,11 +105,45 @@ class AbsentReplicaTest {
             cluster.killReplica(lost);
 
             RaftLog log = cluster.startReplica(removed).log();
-            waitUntil("the status names the lost member", () -> log.getStatus().waitingFor().equals(List.of(lost)));
+            waitUntil(
+                    "the status names the lost member",
+                    () -> log.getStatus().waitingFor().equals(List.of(lost)));
             log.overrideRejoinGate();
             commitEntries(cluster);
             assertThat(log.getStatus().replicas()).containsExactlyInAnyOrderElementsOf(cluster.getAddresses());
             cluster.startReplica(lost);
+            commitEntries(cluster);
+        }
+    }
+
+    @Test
+    void overrideContinuesFromARemovedReplicaThatHasTheOnlyLog() throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            commitEntries(cluster);
+            NodeAddress removed =
+                    cluster.listOthers(cluster.awaitLeader().address()).getFirst();
+            List<NodeAddress> members = cluster.listOthers(removed);
+            // The leader replicates to a member until its removal is committed, but need not have sent it the last
+            // entry.
+            waitUntil("the replica has stored its removal", () -> {
+                cluster.changeReplicas(cluster.getAddresses());
+                cluster.awaitConvergence();
+                cluster.changeReplicas(members);
+                return cluster.getReplica(removed).log().getStatus().role() == LogStatus.Role.STANDBY;
+            });
+            cluster.killAll();
+            for (NodeAddress member : members) {
+                cluster.wipeDisk(member);
+            }
+
+            cluster.startAll();
+            for (LogCluster.Replica replica : cluster.listRunningReplicas()) {
+                waitUntil(
+                        "all replicas answer",
+                        () -> String.valueOf(replica.log().getStatus().waitReason())
+                                .contains("empty or damaged"));
+            }
+            cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
             commitEntries(cluster);
         }
     }
@@ -120,6 +154,7 @@ class AbsentReplicaTest {
         cluster.commitEntries(10, 10).stream().map(LogEntry::lastTimestamp).forEach(acknowledged::add);
         cluster.awaitConvergence();
         assertThat(cluster.listRunningReplicas())
-                .allSatisfy(replica -> assertThat(replica.stateMachine().getTimestamps()).isEqualTo(acknowledged));
+                .allSatisfy(replica ->
+                        assertThat(replica.stateMachine().getTimestamps()).isEqualTo(acknowledged));
     }
 }

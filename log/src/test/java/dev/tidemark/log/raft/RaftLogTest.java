@@ -141,7 +141,8 @@ class RaftLogTest {
                             .role())
                     .isEqualTo(LogStatus.Role.STANDBY);
 
-            List<NodeAddress> allReplicas = Stream.concat(Stream.of(founder.address()), successors.stream()).toList();
+            List<NodeAddress> allReplicas = Stream.concat(Stream.of(founder.address()), successors.stream())
+                    .toList();
             assertThat(founder.log().changeReplicas(allReplicas)).succeedsWithin(TIMEOUT);
             assertThat(founder.log().changeReplicas(successors))
                     .failsWithin(TIMEOUT)
@@ -170,7 +171,8 @@ class RaftLogTest {
 
             waitUntil("another leader", () -> !cluster.awaitLeader().address().equals(slow.address()));
             cluster.commitEntries(10, 10);
-            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps()).hasSize(20);
+            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps())
+                    .hasSize(20);
         }
     }
 

@@ -74,7 +74,9 @@ class SlowLeaderDetectorTest {
     }
 
     private void runWindows(int memberCount, int windowCount, IntToLongFunction delayMicrosByNode) {
-        List<NodeAddress> members = IntStream.range(0, memberCount).mapToObj(LogCluster::createAddress).toList();
+        List<NodeAddress> members = IntStream.range(0, memberCount)
+                .mapToObj(LogCluster::createAddress)
+                .toList();
         for (int window = 0; window < windowCount; window++) {
             lastIndex += 100;
             Map<NodeAddress, Long> roundTrips = new HashMap<>();
@@ -82,10 +84,14 @@ class SlowLeaderDetectorTest {
             for (int node = 0; node < memberCount; node++) {
                 roundTrips.put(members.get(node), delayMicrosByNode.applyAsLong(node));
                 boolean hasTransferred = leaders.subList(0, leaders.size() - 1).contains(node);
-                reports.put(members.get(node), new LatencyReport(roundTrips, laggingNodes.contains(node) ? 0 : lastIndex, hasTransferred));
+                reports.put(
+                        members.get(node),
+                        new LatencyReport(roundTrips, laggingNodes.contains(node) ? 0 : lastIndex, hasTransferred));
             }
-            detectors.computeIfAbsent(leaders.getLast(), _ -> new SlowLeaderDetector())
-                    .evaluateWindow(new Leadership("group", leaders.size(), members.get(leaders.getLast()), members), reports)
+            detectors
+                    .computeIfAbsent(leaders.getLast(), _ -> new SlowLeaderDetector())
+                    .evaluateWindow(
+                            new Leadership("group", leaders.size(), members.get(leaders.getLast()), members), reports)
                     .ifPresent(transfer -> leaders.add(members.indexOf(transfer.successor())));
         }
     }

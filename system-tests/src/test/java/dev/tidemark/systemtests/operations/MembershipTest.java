@@ -8,8 +8,8 @@ import dev.tidemark.server.local.Layout;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.local.SettingOverride;
-import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.server.node.NodeStatus.State;
+import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,12 +63,14 @@ class MembershipTest {
         try (TestCluster cluster = TestCluster.start(3)) {
             CounterLoad load = new CounterLoad(cluster, 1);
             cluster.pauseNode(3);
-            TestCluster.waitUntil("two log members", () -> cluster.getReport().logReplicas().size() == 2);
+            TestCluster.waitUntil(
+                    "two log members", () -> cluster.getReport().logReplicas().size() == 2);
             cluster.killNodes(2);
             cluster.startStoppedNodes();
 
             cluster.resumeNode(3);
-            TestCluster.waitUntil("node 3 serves", () -> cluster.describeNodes().getLast().state() == State.SERVING);
+            TestCluster.waitUntil(
+                    "node 3 serves", () -> cluster.describeNodes().getLast().state() == State.SERVING);
             cluster.killNodes(2);
             load.stopAndVerify();
         }

@@ -215,7 +215,8 @@ public final class FaultRunner {
                 candidates.removeIf(node -> !node.hasRole("log"));
                 yield candidates.subList(0, Math.max(1, (candidates.size() - 1) / 2));
             }
-            case ABSENT_REPLICA -> candidates.stream().filter(node -> node.hasRole("log")).limit(1).toList();
+            case ABSENT_REPLICA ->
+                candidates.stream().filter(node -> node.hasRole("log")).limit(1).toList();
             case LONG_LOG_OUTAGE -> {
                 candidates.removeIf(node -> !node.hasRole("log"));
                 yield candidates.subList(0, candidates.size() / 2 + 1);

@@ -203,7 +203,8 @@ public final class FaultyCluster implements AutoCloseable {
                 if (nodes.stream().filter(other -> other.hasRole("log")).count() < 5 || random.nextBoolean()) {
                     Uninterruptibles.sleepUninterruptibly(REMOVAL_DELAY);
                 }
-                List<ReportedNode> others = nodes.stream().filter(other -> !other.equals(node)).toList();
+                List<ReportedNode> others =
+                        nodes.stream().filter(other -> !other.equals(node)).toList();
                 Repair repair = killNodes(others, () -> {});
                 for (ReportedNode other : others) {
                     startNode(other.id());

@@ -15,7 +15,8 @@ final class ProcessThrottle implements FaultyCluster.Repair {
     /** The process runs for a third of {@code stopDuration} after each stop. */
     ProcessThrottle(long pid, Duration stopDuration) {
         completion = CompletableFuture.runAsync(
-                () -> throttleProcess(String.valueOf(pid), stopDuration), Thread.ofPlatform().name("throttle").daemon()::start);
+                () -> throttleProcess(String.valueOf(pid), stopDuration),
+                Thread.ofPlatform().name("throttle").daemon()::start);
     }
 
     @Override

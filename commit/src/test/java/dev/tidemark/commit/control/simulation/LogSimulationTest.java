@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Filter;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
 import dev.tidemark.log.rejoin.RejoinGate;
+import dev.tidemark.log.store.EntryId;
+import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real rejoin gate and membership rule over a model of Raft. {@link SimulatedLog} checks the invariants. */
 class LogSimulationTest {
@@ -36,8 +40,15 @@ class LogSimulationTest {
         });
         if (Long.getLong("simulation.seed") == null) {
             assertThat(eventNames)
-                    .containsExactlyInAnyOrder("addition", "bad disk", "barrier", "fence", "forgotten promise",
-                            "removal of a drained member", "removal of a silent member", "second bad disk");
+                    .containsExactlyInAnyOrder(
+                            "addition",
+                            "bad disk",
+                            "barrier",
+                            "fence",
+                            "forgotten promise",
+                            "removal of a drained member",
+                            "removal of a silent member",
+                            "second bad disk");
         }
     }
 
@@ -59,13 +70,14 @@ class LogSimulationTest {
             }
             lostRequests.removeFilter();
             ModelDisk diskBeforeVote = cluster.copyDisk(voter);
-            Filter delayedRequests =
-                    cluster.network.holdMessages(message -> message.kind() == Kind.VOTE && !message.target().equals(voter));
+            Filter delayedRequests = cluster.network.holdMessages(
+                    message -> message.kind() == Kind.VOTE && !message.target().equals(voter));
             raft.startPreVote();
             cluster.network.runFor(100);
             assertThat(cluster.copyDisk(voter).state.vote()).isEqualTo(candidate);
 
-            Filter absence = cluster.network.dropMessages(message -> message.kind() == Kind.GATE && message.involves(candidate));
+            Filter absence =
+                    cluster.network.dropMessages(message -> message.kind() == Kind.GATE && message.involves(candidate));
             cluster.startProcess(diskBeforeVote);
             cluster.requireProgress("the voter's admission", () -> cluster.processes.get(voter).raft != null);
             absence.removeFilter();
@@ -89,12 +101,12 @@ class LogSimulationTest {
             NodeAddress leader = nodes.getLast();
             ModelRaft raft = cluster.processes.get(leader).raft;
             ModelDisk diskBeforeAppend = cluster.copyDisk(follower);
-            Filter delayedEntries =
-                    cluster.network.holdMessages(message -> message.kind() == Kind.APPEND && !message.target().equals(follower));
+            Filter delayedEntries = cluster.network.holdMessages(message ->
+                    message.kind() == Kind.APPEND && !message.target().equals(follower));
             int index = raft.leader.appendEntry(raft.getMembership());
             cluster.network.runFor(1000);
-            cluster.network.dropMessages(
-                    message -> message.involves(leader) && (message.kind() == Kind.GATE || message.target().equals(follower)));
+            cluster.network.dropMessages(message -> message.involves(leader)
+                    && (message.kind() == Kind.GATE || message.target().equals(follower)));
             cluster.startProcess(diskBeforeAppend);
             cluster.requireProgress("the follower's admission", () -> cluster.processes.get(follower).raft != null);
             delayedEntries.removeFilter();
@@ -111,7 +123,8 @@ class LogSimulationTest {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
             SimulatedLog cluster = new SimulatedLog(seed, 5);
             List<NodeAddress> nodes = listFollowersAndLeader(cluster);
-            Filter partition = cluster.network.dropMessages(message -> nodes.subList(0, 2).contains(message.target()));
+            Filter partition =
+                    cluster.network.dropMessages(message -> nodes.subList(0, 2).contains(message.target()));
             cluster.requireCommitOnAll(nodes.subList(2, 5));
             nodes.forEach(cluster::crashProcess);
             partition.removeFilter();
@@ -121,6 +134,31 @@ class LogSimulationTest {
             assertThat(cluster.findLeader()).isEmpty();
 
             cluster.restartProcess(nodes.getLast());
+            cluster.requireConvergence();
+        });
+    }
+
+    /** The leader has sent the entry to a returning replica, and a power loss has kept it from the disks of both members. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electsALeaderIfOnlyAJoiningReplicaHasTheLastEntry(boolean isJointEntry) {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 3);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            List<NodeAddress> members = nodes.subList(1, 3);
+            cluster.crashProcess(nodes.getFirst());
+            cluster.requireMembers(members);
+            ModelDisk leaderDisk = cluster.findLeader().orElseThrow().disk;
+            ModelDisk disk = new ModelDisk(nodes.getFirst());
+            disk.state = cluster.copyDisk(nodes.getFirst()).state.withVote(leaderDisk.state.term(), null);
+            disk.entries.addAll(leaderDisk.entries);
+            disk.entries.add(new ModelDisk.Entry(
+                    new EntryId(leaderDisk.state.term(), leaderDisk.entries.size() + 1L),
+                    isJointEntry ? new Membership(nodes, members) : new Membership(members, List.of())));
+            disk.syncEntries();
+
+            members.forEach(cluster::restartProcess);
+            cluster.startProcess(disk);
             cluster.requireConvergence();
         });
     }
@@ -176,12 +214,15 @@ class LogSimulationTest {
 
     private static void runSeeds(long seedCount, LongConsumer scenario) {
         Long onlySeed = Long.getLong("simulation.seed");
-        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, seedCount)).parallel().forEach(seed -> {
-            try {
-                scenario.accept(seed);
-            } catch (AssertionError | RuntimeException failure) {
-                throw new AssertionError("failed with -Dsimulation.seed=" + seed + ": " + failure.getMessage(), failure);
-            }
-        });
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, seedCount))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        scenario.accept(seed);
+                    } catch (AssertionError | RuntimeException failure) {
+                        throw new AssertionError(
+                                "failed with -Dsimulation.seed=" + seed + ": " + failure.getMessage(), failure);
+                    }
+                });
     }
 }

@@ -49,6 +49,8 @@ final class ModelDisk {
     }
 
     Membership getMembership(int index, List<NodeAddress> initialReplicas) {
-        return index == 0 ? new Membership(initialReplicas, List.of()) : entries.get(index - 1).membership();
+        return index == 0
+                ? new Membership(initialReplicas, List.of())
+                : entries.get(index - 1).membership();
     }
 }

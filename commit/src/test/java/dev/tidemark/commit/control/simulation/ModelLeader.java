@@ -75,7 +75,9 @@ final class ModelLeader {
     }
 
     void failBarriers() {
-        barriersByIndex.values().forEach(barrier -> barrier.completeExceptionally(new IllegalStateException("not leading")));
+        barriersByIndex
+                .values()
+                .forEach(barrier -> barrier.completeExceptionally(new IllegalStateException("not leading")));
     }
 
     void transferLeadership(NodeAddress successor) {
@@ -100,8 +102,9 @@ final class ModelLeader {
     }
 
     private void runTick() {
-        List<NodeAddress> responsive =
-                raft.getMembership().listMembers().stream().filter(this::isReplicating).toList();
+        List<NodeAddress> responsive = raft.getMembership().listMembers().stream()
+                .filter(this::isReplicating)
+                .toList();
         if (cluster.hasElectionTimers && !ModelRaft.isQuorum(raft.getMembership(), responsive)) {
             raft.stepDown();
             return;
@@ -130,7 +133,8 @@ final class ModelLeader {
                 getPeer(node).acknowledgedIndex = 0;
             });
         }
-        List<NodeAddress> added = nextReplicas.stream().filter(node -> !current.contains(node)).toList();
+        List<NodeAddress> added =
+                nextReplicas.stream().filter(node -> !current.contains(node)).toList();
         if (nextReplicas.equals(current) || !added.stream().allMatch(this::isReplicating)) {
             nextReplicas = List.of();
         } else if (!nextReplicas.contains(address)) {
@@ -170,11 +174,14 @@ final class ModelLeader {
     }
 
     private void advanceCommitIndex() {
-        for (int index = disk.entries.size(); raft.leader == this && index > commitIndex && index >= firstIndex; index--) {
+        for (int index = disk.entries.size();
+                raft.leader == this && index > commitIndex && index >= firstIndex;
+                index--) {
             Membership membership = disk.entries.get(index - 1).membership();
             int checkedIndex = index;
             List<NodeAddress> holders = membership.listMembers().stream()
-                    .filter(node -> (node.equals(address) ? disk.syncedCount : getPeer(node).acknowledgedIndex) >= checkedIndex)
+                    .filter(node ->
+                            (node.equals(address) ? disk.syncedCount : getPeer(node).acknowledgedIndex) >= checkedIndex)
                     .toList();
             if (ModelRaft.isQuorum(membership, holders)) {
                 commitIndex = index;
@@ -190,7 +197,8 @@ final class ModelLeader {
             Map.Entry<Integer, CompletableFuture<VoteRestriction>> barrier = barriersByIndex.pollFirstEntry();
             cluster.recordEvent("barrier");
             barrier.getValue()
-                    .complete(new VoteRestriction(raft.restriction.clusterId(), term, disk.getId(barrier.getKey()), stable));
+                    .complete(new VoteRestriction(
+                            raft.restriction.clusterId(), term, disk.getId(barrier.getKey()), stable));
         }
         if (changeIndex != 0 && changeIndex <= commitIndex) {
             changeIndex = membership.equals(stable) ? 0 : appendEntry(stable);
@@ -217,7 +225,8 @@ final class ModelLeader {
     }
 
     private boolean isReplicating(NodeAddress node) {
-        return node.equals(address) || network.getMillis() - getPeer(node).responseMillis < ModelRaft.ELECTION_TIMEOUT_MILLIS;
+        return node.equals(address)
+                || network.getMillis() - getPeer(node).responseMillis < ModelRaft.ELECTION_TIMEOUT_MILLIS;
     }
 
     private Peer getPeer(NodeAddress node) {

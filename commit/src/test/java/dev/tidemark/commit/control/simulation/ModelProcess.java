@@ -47,7 +47,9 @@ final class ModelProcess implements Transport, LocalReplica {
                 task -> scheduleAction(cluster.network.random.nextInt(3), task),
                 () -> cluster.isGateClockFrozen ? 0 : TimeUnit.MILLISECONDS.toNanos(cluster.network.getMillis()));
         gate.registerEndpoints();
-        register(VoteRestriction.COMMIT_BARRIER, _ -> raft == null ? CompletableFuture.failedFuture(CALL_FAILURE) : raft.commitBarrier());
+        register(
+                VoteRestriction.COMMIT_BARRIER,
+                _ -> raft == null ? CompletableFuture.failedFuture(CALL_FAILURE) : raft.commitBarrier());
         EntryId committedBeforeStart = cluster.getLastCommittedId();
         gate.getAdmission().thenAccept(restriction -> {
             raft = new ModelRaft(this, restriction);
@@ -66,14 +68,17 @@ final class ModelProcess implements Transport, LocalReplica {
 
     /** The request reaches whichever process runs at {@code target} when it arrives. */
     void sendRequest(NodeAddress target, Kind kind, Consumer<ModelProcess> handler) {
-        cluster.network.sendMessage(
-                new Message(getLocalAddress(), target, kind, () -> cluster.findProcess(target).ifPresent(handler)));
+        cluster.network.sendMessage(new Message(
+                getLocalAddress(),
+                target,
+                kind,
+                () -> cluster.findProcess(target).ifPresent(handler)));
     }
 
     /** The response reaches only the process that sent the request. */
     void sendResponse(ModelProcess caller, Kind kind, Runnable handler) {
-        cluster.network.sendMessage(
-                new Message(getLocalAddress(), caller.getLocalAddress(), kind, () -> caller.scheduleAction(0, handler)));
+        cluster.network.sendMessage(new Message(
+                getLocalAddress(), caller.getLocalAddress(), kind, () -> caller.scheduleAction(0, handler)));
     }
 
     @Override
@@ -83,18 +88,22 @@ final class ModelProcess implements Transport, LocalReplica {
 
     @Override
     @SuppressWarnings("unchecked")
-    public <Q, R> CompletableFuture<R> call(NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+    public <Q, R> CompletableFuture<R> call(
+            NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         CompletableFuture<R> result = new CompletableFuture<>();
         scheduleAction(timeoutMillis, () -> result.completeExceptionally(CALL_FAILURE));
-        sendRequest(target, Kind.GATE, peer -> ((Function<Q, CompletableFuture<R>>) peer.handlersByName.get(endpoint.name()))
-                .apply(request)
-                .whenComplete((response, failure) -> peer.sendResponse(this, Kind.GATE, () -> {
-                    if (failure == null) {
-                        result.complete(response);
-                    } else {
-                        result.completeExceptionally(failure);
-                    }
-                })));
+        sendRequest(
+                target,
+                Kind.GATE,
+                peer -> ((Function<Q, CompletableFuture<R>>) peer.handlersByName.get(endpoint.name()))
+                        .apply(request)
+                        .whenComplete((response, failure) -> peer.sendResponse(this, Kind.GATE, () -> {
+                            if (failure == null) {
+                                result.complete(response);
+                            } else {
+                                result.completeExceptionally(failure);
+                            }
+                        })));
         return result;
     }
 

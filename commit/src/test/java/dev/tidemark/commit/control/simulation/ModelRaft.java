@@ -108,7 +108,8 @@ final class ModelRaft {
         observeTerm(term);
         stepDown();
         leaderContactMillis = cluster.network.getMillis();
-        if (previous.index() > disk.entries.size() || !disk.getId((int) previous.index()).equals(previous)) {
+        if (previous.index() > disk.entries.size()
+                || !disk.getId((int) previous.index()).equals(previous)) {
             return false;
         }
         for (Entry entry : entries) {
@@ -145,15 +146,20 @@ final class ModelRaft {
         EntryId lastEntry = disk.getLastId();
         preVoters.clear();
         preVoters.add(address);
-        listPeers().forEach(peer -> sendRequest(peer, Kind.PRE_VOTE, voter -> voter.handlePreVote(this, term, lastEntry)));
+        listPeers()
+                .forEach(peer -> sendRequest(peer, Kind.PRE_VOTE, voter -> voter.handlePreVote(this, term, lastEntry)));
     }
 
     private void handlePreVote(ModelRaft candidate, long candidateTerm, EntryId lastEntry) {
         process.gate
-                .answerCandidate(candidate.address, candidateTerm + 1, lastEntry, () -> !hasValidLeader()
-                        && (process.gate.isUnknownMember(candidate.address)
-                                || (getMembership().listMembers().contains(candidate.address)
-                                        && lastEntry.isAtLeast(disk.getLastId()))))
+                .answerCandidate(
+                        candidate.address,
+                        candidateTerm + 1,
+                        lastEntry,
+                        () -> !hasValidLeader()
+                                && (process.gate.vouchesForMember(candidate.address)
+                                        || (getMembership().listMembers().contains(candidate.address)
+                                                && lastEntry.isAtLeast(disk.getLastId()))))
                 .ifPresent(isGranted -> sendResponse(candidate, candidateTerm, () -> {
                     if (isGranted && !candidate.preVoters.isEmpty()) {
                         candidate.preVoters.add(address);
@@ -208,15 +214,18 @@ final class ModelRaft {
     }
 
     private List<NodeAddress> listPeers() {
-        return getMembership().listMembers().stream().filter(member -> !member.equals(address)).toList();
+        return getMembership().listMembers().stream()
+                .filter(member -> !member.equals(address))
+                .toList();
     }
 
     private void scheduleElectionTimer() {
-        process.scheduleAction(ELECTION_TIMEOUT_MILLIS + cluster.network.random.nextInt(ELECTION_TIMEOUT_MILLIS), () -> {
-            if (!hasValidLeader() && cluster.hasElectionTimers) {
-                startPreVote();
-            }
-            scheduleElectionTimer();
-        });
+        process.scheduleAction(
+                ELECTION_TIMEOUT_MILLIS + cluster.network.random.nextInt(ELECTION_TIMEOUT_MILLIS), () -> {
+                    if (!hasValidLeader() && cluster.hasElectionTimers) {
+                        startPreVote();
+                    }
+                    scheduleElectionTimer();
+                });
     }
 }

@@ -40,9 +40,11 @@ final class RandomFaults {
     void injectFaults(int faultCount) {
         network.delayProbability = random.nextBoolean() ? 0 : 0.03;
         for (int count = 0; count < faultCount; count++) {
-            cluster.processes.keySet().forEach(address -> backupsByAddress
-                    .computeIfAbsent(address, _ -> new ArrayList<>(List.of(new ModelDisk(address))))
-                    .add(cluster.copyDisk(address)));
+            cluster.processes
+                    .keySet()
+                    .forEach(address -> backupsByAddress
+                            .computeIfAbsent(address, _ -> new ArrayList<>(List.of(new ModelDisk(address))))
+                            .add(cluster.copyDisk(address)));
             injectFault();
             network.runFor(drawDurationMillis() / 2);
         }
@@ -79,7 +81,9 @@ final class RandomFaults {
                 startCrashedProcesses(0.8);
             }
             case 6, 7 -> interceptMessages(message -> message.involves(node));
-            case 8 -> interceptMessages(message -> message.source().equals(node) && message.target().equals(other));
+            case 8 ->
+                interceptMessages(message ->
+                        message.source().equals(node) && message.target().equals(other));
             case 9 -> interceptMessages(message -> message.kind() == kind && message.involves(node));
             case 10 -> cluster.findLeader().ifPresent(leader -> leader.raft.leader.transferLeadership(other));
             case 11 -> changeLogNodes();
@@ -131,7 +135,9 @@ final class RandomFaults {
                 .filter(process -> !process.getLocalAddress().equals(address))
                 .map(process -> process.disk)
                 .toList();
-        List<ModelDisk> otherBadDisks = otherDisks.stream().filter(disk -> badDisks.contains(disk.state.address())).toList();
+        List<ModelDisk> otherBadDisks = otherDisks.stream()
+                .filter(disk -> badDisks.contains(disk.state.address()))
+                .toList();
         boolean isTolerated;
         if (otherBadDisks.isEmpty()) {
             // A new node's disk is empty too, and two such disks of three make the gates wait for an operator.
@@ -139,7 +145,8 @@ final class RandomFaults {
         } else {
             isTolerated = toleratesTwoDisks
                     && otherBadDisks.size() == 1
-                    && (cluster.isGateClockFrozen || (badDisk.lacksData() && otherBadDisks.getFirst().lacksData()));
+                    && (cluster.isGateClockFrozen
+                            || (badDisk.lacksData() && otherBadDisks.getFirst().lacksData()));
         }
         if (!isTolerated) {
             return cluster.copyDisk(address);

@@ -83,7 +83,10 @@ final class SimulatedLog {
     }
 
     List<NodeAddress> listRunningAddresses() {
-        return processes.values().stream().filter(process -> process.isRunning).map(ModelProcess::getLocalAddress).toList();
+        return processes.values().stream()
+                .filter(process -> process.isRunning)
+                .map(ModelProcess::getLocalAddress)
+                .toList();
     }
 
     Optional<ModelProcess> findProcess(NodeAddress address) {
@@ -119,7 +122,9 @@ final class SimulatedLog {
     }
 
     EntryId getLastCommittedId() {
-        return committedEntries.isEmpty() ? EntryId.ORIGIN : committedEntries.getLast().id();
+        return committedEntries.isEmpty()
+                ? EntryId.ORIGIN
+                : committedEntries.getLast().id();
     }
 
     void requireProgress(String description, BooleanSupplier condition) {
@@ -131,16 +136,22 @@ final class SimulatedLog {
     /** Waits until every running replica has caught up and stores an entry that is committed after this call. */
     void requireCommitOnAll(Collection<NodeAddress> addresses) {
         int index = committedEntries.size() + 2;
-        requireProgress("a commit on " + addresses, () -> committedEntries.size() >= index
-                && addresses.stream().map(processes::get).allMatch(process -> process.gate.hasCaughtUp()
-                        && process.disk.syncedCount >= index
-                        && process.disk.entries.get(index - 1) == committedEntries.get(index - 1)));
+        requireProgress(
+                "a commit on " + addresses,
+                () -> committedEntries.size() >= index
+                        && addresses.stream()
+                                .map(processes::get)
+                                .allMatch(process -> process.gate.hasCaughtUp()
+                                        && process.disk.syncedCount >= index
+                                        && process.disk.entries.get(index - 1) == committedEntries.get(index - 1)));
     }
 
     /** Waits until the members are exactly {@code addresses}. */
     void requireMembers(Collection<NodeAddress> addresses) {
         requireProgress("the members " + addresses, () -> {
-            Membership membership = committedEntries.isEmpty() ? null : committedEntries.getLast().membership();
+            Membership membership = committedEntries.isEmpty()
+                    ? null
+                    : committedEntries.getLast().membership();
             return membership != null
                     && membership.oldReplicas().isEmpty()
                     && membership.replicas().size() == addresses.size()
@@ -157,14 +168,18 @@ final class SimulatedLog {
     void checkRestriction(ModelProcess process, EntryId committedBeforeStart) {
         EntryId predecessor = new EntryId(committedBeforeStart.term(), committedBeforeStart.index() - 1);
         assertThat(committedBeforeStart.index() > 0 && process.gate.permitsVoteFor(predecessor))
-                .as(() -> process.getLocalAddress() + " may vote for a log without the committed " + committedBeforeStart + "\n" + describeProcesses())
+                .as(() -> process.getLocalAddress() + " may vote for a log without the committed "
+                        + committedBeforeStart + "\n" + describeProcesses())
                 .isFalse();
     }
 
     void checkElection(ModelRaft winner, Set<NodeAddress> voters) {
         long term = winner.getTerm();
-        assertThat(leadersByTerm.put(term, winner.process.getLocalAddress())).as("an earlier leader of term %d", term).isNull();
-        int requiredCount = committedCountsByTerm.headMap(term).values().stream().reduce(0, Math::max);
+        assertThat(leadersByTerm.put(term, winner.process.getLocalAddress()))
+                .as("an earlier leader of term %d", term)
+                .isNull();
+        int requiredCount =
+                committedCountsByTerm.headMap(term).values().stream().reduce(0, Math::max);
         checkPrefix(winner.process.disk.entries, requiredCount);
         for (NodeAddress voter : voters) {
             findProcess(voter)
@@ -187,7 +202,9 @@ final class SimulatedLog {
             recordEvent("addition");
         } else if (listLogNodes().stream().anyMatch(node -> current.contains(node) && !next.contains(node))) {
             recordEvent("removal of a silent member");
-            assertThat(next.size() / 2).as("the quorum after %s became %s", current, next).isEqualTo(current.size() / 2);
+            assertThat(next.size() / 2)
+                    .as("the quorum after %s became %s", current, next)
+                    .isEqualTo(current.size() / 2);
         } else {
             recordEvent("removal of a drained member");
         }
@@ -196,7 +213,8 @@ final class SimulatedLog {
     /** By Raft's log matching, equal entries have equal predecessors. */
     private void checkPrefix(List<Entry> entries, int count) {
         if (count > 0 && (entries.size() < count || entries.get(count - 1) != committedEntries.get(count - 1))) {
-            throw new AssertionError("a leader lacks the committed " + committedEntries.get(count - 1) + "\n" + describeProcesses());
+            throw new AssertionError(
+                    "a leader lacks the committed " + committedEntries.get(count - 1) + "\n" + describeProcesses());
         }
     }
 
@@ -208,8 +226,12 @@ final class SimulatedLog {
 
     private String describeProcesses() {
         return processes.values().stream()
-                .map(process -> "%s %s %s".formatted(
-                        process.isRunning ? "running" : "down", process.createReport(), process.gate.findWaitDecision()))
-                .collect(Collectors.joining("\n", "at %d ms, with log nodes %s:\n".formatted(network.getMillis(), listLogNodes()), ""));
+                .map(process -> "%s %s %s"
+                        .formatted(
+                                process.isRunning ? "running" : "down",
+                                process.createReport(),
+                                process.gate.findWaitDecision()))
+                .collect(Collectors.joining(
+                        "\n", "at %d ms, with log nodes %s:\n".formatted(network.getMillis(), listLogNodes()), ""));
     }
 }

@@ -15,8 +15,8 @@ final class SimulatedNetwork {
     /** The probability that a message takes up to 2 s. */
     double delayProbability;
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>(
-            Comparator.comparingLong(Event::millis).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::sequence));
     private final List<Filter> filters = new ArrayList<>();
     private long nowMillis;
     private long nextSequence;
