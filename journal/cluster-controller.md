@@ -19,7 +19,8 @@ At first the cost was that a rebalancing forgot the initial groups of three work
 placement: the most frequent disjoint sets of hosts, and then the remaining workers by id. A move adds a whole group before
 it removes anything, and partitions outside any group move first, so no step changes the groups. Grouping by id alone would
 be as stable, but replacing one worker would shift every later group. The simulation asserts that 3k workers end with k
-distinct sets of hosts; latency was not measured. Other worker counts are still balanced by load alone.
+distinct sets of hosts; latency was not measured. Other worker counts are still balanced by load alone. [Zones](zones.md) later
+replaced these step rules with a plan.
 
 ## Retention on the monotonic clock
 

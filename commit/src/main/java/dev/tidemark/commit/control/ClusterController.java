@@ -157,7 +157,7 @@ public final class ClusterController {
                 log.getState().lastTimestamp(),
                 health.isAvailable(topology)
                         && createPlacement(registerNodes(topology), health).isBalanced(),
-                FaultTolerance.assess(topology, health, log.getReplicas()),
+                FaultTolerance.assess(topology, health, log.getReplicas(), options.replicationFactor()),
                 log.getState().catalog().clusterVersion());
     }
 
@@ -201,7 +201,7 @@ public final class ClusterController {
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         hasBeenAvailable |= available;
-        tolerance = FaultTolerance.assess(state.topology(), health, logReplicas);
+        tolerance = FaultTolerance.assess(state.topology(), health, logReplicas, options.replicationFactor());
         Topology registered = registerNodes(state.topology());
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
         truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;

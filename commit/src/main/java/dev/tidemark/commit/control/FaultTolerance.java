@@ -11,11 +11,18 @@ import java.util.stream.IntStream;
  * @param logZoneFailureCount with a majority of the log replicas remaining
  * @param partitionZoneFailureCount with a serving replica of every partition remaining
  * @param stalledWorkers the workers that count as down although they send heartbeats, because they make no progress
+ * @param isTruncationBlocked whether a partition has too few replicas that are not down to take the place of log entries
  */
-public record FaultTolerance(int logZoneFailureCount, int partitionZoneFailureCount, List<Integer> stalledWorkers) {
-    public static final FaultTolerance NONE = new FaultTolerance(0, 0, List.of());
+public record FaultTolerance(
+        int logZoneFailureCount,
+        int partitionZoneFailureCount,
+        List<Integer> stalledWorkers,
+        boolean isTruncationBlocked) {
+    public static final FaultTolerance NONE = new FaultTolerance(0, 0, List.of(), false);
 
-    static FaultTolerance assess(Topology topology, NodeHealth health, List<NodeAddress> logReplicas) {
+    static FaultTolerance assess(
+            Topology topology, NodeHealth health, List<NodeAddress> logReplicas, int replicationFactor) {
+        Redundancy required = Redundancy.compute(topology, health, logReplicas, replicationFactor);
         List<String> logZones = topology.nodes().values().stream()
                 .filter(node -> health.isLive(node.id()) && logReplicas.contains(node.address()))
                 .map(Topology.Node::getZone)
@@ -29,7 +36,8 @@ public record FaultTolerance(int logZoneFailureCount, int partitionZoneFailureCo
         return new FaultTolerance(
                 Redundancy.countSurvivedZoneFailures(logZones, logReplicas.size() / 2 + 1),
                 Math.max(0, minZoneCount - 1),
-                List.copyOf(health.stalledWorkers()));
+                List.copyOf(health.stalledWorkers()),
+                !topology.replicas().stream().allMatch(hosts -> required.isAttainable(topology, health, hosts)));
     }
 
     /** Returns how many zones can fail while the cluster keeps serving. */

@@ -41,6 +41,16 @@ record Redundancy(int checkpointCount, int zoneCount) {
                 Math.min(zoneFailureCount + 1, possibleZoneCount));
     }
 
+    /** Returns whether those of a partition's {@code hosts} that are not down can provide these checkpoints. */
+    boolean isAttainable(Topology topology, NodeHealth health, List<Integer> hosts) {
+        List<Node> workingHosts = hosts.stream()
+                .filter(nodeId -> !health.isDown(nodeId))
+                .map(topology::getNode)
+                .toList();
+        return workingHosts.size() >= Math.min(checkpointCount, hosts.size())
+                && countZones(workingHosts.stream()) >= zoneCount;
+    }
+
     /** Returns how many zones can fail, in the worst case, so that {@code requiredCount} of the nodes with {@code zones} remain. */
     static int countSurvivedZoneFailures(Collection<String> zones, int requiredCount) {
         List<Integer> descendingSizes = HashMultiset.create(zones).entrySet().stream()

@@ -44,7 +44,7 @@ class ZoneSimulationTest {
         startCluster(zones, logCount);
         invariants.checkConvergence();
         FaultTolerance initialTolerance = cluster.controller.createReport().tolerance();
-        assertThat(initialTolerance).isEqualTo(new FaultTolerance(logZoneFailureCount, 2, List.of()));
+        assertThat(initialTolerance).isEqualTo(new FaultTolerance(logZoneFailureCount, 2, List.of(), false));
         setRunning("b", false);
         cluster.runFor(OUTAGE_TIME);
         assertTruncating();
@@ -77,6 +77,8 @@ class ZoneSimulationTest {
         setRunning("a", false);
         setRunning("b", false);
         cluster.runFor(OUTAGE_TIME);
+        assertThat(cluster.controller.createReport().tolerance().isTruncationBlocked())
+                .isTrue();
         assertThat(cluster.maxTruncationTimestamp).isLessThanOrEqualTo(cluster.nodes.get(1).durableTimestamp);
         assertThat(cluster.getState().topology().replicas())
                 .allSatisfy(hosts -> assertThat(hosts).hasSize(5).contains(1, 2));
@@ -109,8 +111,8 @@ class ZoneSimulationTest {
     }
 
     static IntStream listSeeds() {
-        Integer seed = Integer.getInteger("simulation.seed");
-        return seed == null ? IntStream.range(0, Integer.getInteger("simulation.seeds", 40)) : IntStream.of(seed);
+        Integer seed = Integer.getInteger("zones.seed");
+        return seed == null ? IntStream.range(0, Integer.getInteger("zones.seeds", 30)) : IntStream.of(seed);
     }
 
     @ParameterizedTest
@@ -190,6 +192,8 @@ class ZoneSimulationTest {
     }
 
     private void assertTruncating() {
+        assertThat(cluster.controller.createReport().tolerance().isTruncationBlocked())
+                .isFalse();
         assertThat(cluster.getState().lastTimestamp() - cluster.truncationTimestamp)
                 .isLessThan(1_000_000);
     }

@@ -52,6 +52,7 @@ record ClusterStatus(
         return Stream.of(
                         checkLogZones(topology),
                         checkZoneSettings(topology),
+                        checkTruncation(tolerance),
                         tolerance.stalledWorkers().stream()
                                 .map(
                                         "worker %d counts as down, because its checkpoints do not keep up; check its disk"
@@ -75,6 +76,13 @@ record ClusterStatus(
                 : nodeIdsByRange.entrySet().stream()
                         .map(group -> "; nodes %s support %s".formatted(group.getValue(), group.getKey()))
                         .collect(Collectors.joining("", "cluster version: " + clusterVersion, "\n"));
+    }
+
+    private static Stream<String> checkTruncation(FaultTolerance tolerance) {
+        return tolerance.isTruncationBlocked()
+                ? Stream.of(
+                        "the log grows, because a partition has too few working replicas or they are in too few zones; start or replace the workers that are down")
+                : Stream.empty();
     }
 
     private static Stream<String> checkLogZones(Topology topology) {

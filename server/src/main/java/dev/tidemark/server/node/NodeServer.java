@@ -303,6 +303,9 @@ final class NodeServer implements AutoCloseable {
         if (log != null && !controller.isLogReplica()) {
             return createStatus(State.CATCHING_UP, LogRole.NO_MEMBER_REASON);
         }
+        if (controller.getTolerance().stalledWorkers().contains(config.id())) {
+            return createStatus(State.CATCHING_UP, "its checkpoints do not keep up");
+        }
         long servingCount = listPartitionStatuses().stream()
                 .filter(status ->
                         status.adjustForLag(controller.getLastTimestamp()).isServing()

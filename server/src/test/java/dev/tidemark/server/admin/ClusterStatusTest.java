@@ -39,10 +39,10 @@ class ClusterStatusTest {
     }
 
     @Test
-    void warnsAboutStalledWorkers() {
-        assertThat(ClusterStatus.listWarnings(Topology.UNINITIALIZED, new FaultTolerance(1, 1, List.of(4))))
-                .singleElement()
-                .asString()
-                .startsWith("worker 4 counts as down");
+    void warnsAboutBlockedTruncationAndStalledWorkers() {
+        assertThat(ClusterStatus.listWarnings(Topology.UNINITIALIZED, new FaultTolerance(1, 1, List.of(4), true)))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).startsWith("the log grows"),
+                        warning -> assertThat(warning).startsWith("worker 4 counts as down"));
     }
 }

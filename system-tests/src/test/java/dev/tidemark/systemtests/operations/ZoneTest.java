@@ -52,7 +52,7 @@ class ZoneTest {
                     () -> cluster.getReport().topology().listPartitions(4).isEmpty());
             waitUntilPlacedIn(cluster, 3);
             assertThat(cluster.runClusterCommand("status").getSuccessfulOutput())
-                    .contains("worker 4 counts as down");
+                    .contains("worker 4 counts as down", "catching_up");
 
             cluster.wipeNode(2);
             cluster.wipeNode(5);
