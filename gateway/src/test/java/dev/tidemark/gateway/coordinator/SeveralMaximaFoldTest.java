@@ -110,7 +110,8 @@ class SeveralMaximaFoldTest {
 
     /** {@code values} are the id, the bid and the ask. */
     private void updatePrice(SimulatedClient client, int[] values, int[] bids, int[] asks) {
-        CommitReport report = client.executeWrite(
+        CommitReport report = commitWrite(
+                client,
                 "UPDATE prices SET bid = %d, ask = %d WHERE id = %d".formatted(values[1], values[2], values[0]));
         replaySteps.put(report.timestamps().getFirst(), _ -> {
             bids[values[0]] = values[1];
@@ -119,7 +120,7 @@ class SeveralMaximaFoldTest {
     }
 
     private void insertReport(SimulatedClient client, int reportId, int[] bids, int[] asks) {
-        CommitReport report = client.executeWrite(INSERT_REPORT.formatted(reportId));
+        CommitReport report = commitWrite(client, INSERT_REPORT.formatted(reportId));
         replaySteps.put(
                 report.timestamps().getFirst(),
                 checker -> assertReport(
@@ -127,5 +128,10 @@ class SeveralMaximaFoldTest {
                         reportId,
                         Arrays.stream(bids).max().orElseThrow(),
                         Arrays.stream(asks).max().orElseThrow()));
+    }
+
+    /** A timed request id would add mismatches, because a simulated gateway does not poll for the ids that are ahead of the log. */
+    private static CommitReport commitWrite(SimulatedClient client, String sql) {
+        return client.executeWrite(sql, client.createId(false));
     }
 }
