@@ -92,7 +92,7 @@ class BackupTest {
         assertRefusal(connection, formatRequest(timedId + "late", SHIFT), "TM003");
         assertThat(lookUpStatus(connection, timedId)).isEqualTo("committed");
         assertThat(lookUpStatus(connection, timedId + "late")).isEqualTo("unknown");
-        Queries.executeAll(connection, formatRequest(createIdAfterRestoreFence(), SHIFT), END_REQUEST);
+        Queries.executeAll(connection, formatRequest(createIdAfterRestoreFence(connection), SHIFT), END_REQUEST);
         assertThat(SampleDatabase.queryText(connection, "SELECT * FROM drivers"))
                 .isEqualTo("Ada 3, Ada 3");
     }
@@ -108,9 +108,11 @@ class BackupTest {
         return "SET LOCAL tidemark.request_id = '" + requestId + "'; " + sql;
     }
 
-    /** Returns a timed id that a cluster accepts although its restore has only just ended, because it leads by almost 60 s. */
-    static String createIdAfterRestoreFence() {
-        return "timed:" + (System.currentTimeMillis() + 59_990) + ":new";
+    /** Returns the earliest timed id that a restored cluster accepts. It leads the cluster's time by less than 60 s. */
+    static String createIdAfterRestoreFence(Connection connection) throws SQLException {
+        long retainedSince =
+                Queries.readLong(connection, "SELECT retained_since FROM tidemark.outcome('timed:1:probe')");
+        return "timed:" + Math.ceilDiv(retainedSince, 1_000) + ":new";
     }
 
     static String lookUpStatus(Connection connection, String requestId) throws SQLException {

@@ -38,7 +38,7 @@ class EarlierBackupTest {
                         .isOne();
                 executeAll(
                         connection,
-                        formatRequest(BackupTest.createIdAfterRestoreFence(), PAYMENT),
+                        formatRequest(BackupTest.createIdAfterRestoreFence(connection), PAYMENT),
                         END_REQUEST,
                         PAYMENT);
                 assertThat(readLong(connection, "SELECT count(*) FROM payments"))
