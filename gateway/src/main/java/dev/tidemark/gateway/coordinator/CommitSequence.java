@@ -159,8 +159,8 @@ final class CommitSequence {
             if (recorded != null) {
                 return recorded;
             }
-            if (isStarted
-                    && hasFailedStatement(workspace.getLive())
+            // After a conflict, the results would belong to another state than those that the client has received.
+if (isStarted && hasFailedStatement(workspace.getLive()) && e.getState() != SqlState.SERIALIZATION_FAILURE
                     && e.getState() != SqlState.UNDEFINED_TABLE
                     && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 return createFailedResult(e.getError(), Results.takeSucceeded(workspace.getLive()));

@@ -15,8 +15,8 @@ import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.coordinator.Transaction;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendConnection;
-import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
+import io.netty.util.Timer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +40,7 @@ public final class SessionActivity {
     private final int processId;
     private final int secretKey;
     private final FrontendConnection connection;
-    private final HashedWheelTimer timer;
+    private final Timer timer;
     private final Object timeoutLock = new Object();
     private final long startMicros = getNowMicros();
 
@@ -82,8 +82,7 @@ public final class SessionActivity {
         }
     }
 
-    SessionActivity(
-            String sessionId, int processId, int secretKey, FrontendConnection connection, HashedWheelTimer timer) {
+    SessionActivity(String sessionId, int processId, int secretKey, FrontendConnection connection, Timer timer) {
         this.sessionId = sessionId;
         this.processId = processId;
         this.secretKey = secretKey;
@@ -248,7 +247,7 @@ public final class SessionActivity {
     }
 
     /** Cancels the running statement, and returns false if there is none. */
-    boolean cancelStatement() {
+    public boolean cancelStatement() {
         if (phase.isIdle()) {
             return false;
         }

@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,21 +41,33 @@ public final class SessionRegistry implements AutoCloseable {
 
     private final int nodeId;
     private final int maxSessionCount;
-    private final SecureRandom random = new SecureRandom();
+    private final RandomGenerator random;
 
-    private final HashedWheelTimer timer = new HashedWheelTimer(
-            new DefaultThreadFactory("gateway-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS);
+    private final Timer timer;
     private final Map<Integer, SessionActivity> connections = new ConcurrentHashMap<>();
     private final AtomicLong connectionSequence = new AtomicLong();
     private final Semaphore sessionSlots;
     private volatile boolean draining;
 
     public SessionRegistry(int nodeId, int maxSessionCount, MeterRegistry meters) {
+        this(
+                nodeId,
+                maxSessionCount,
+                meters,
+                new SecureRandom(),
+                new HashedWheelTimer(
+                        new DefaultThreadFactory("gateway-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    /** The sessions have no other source of randomness and timeouts than {@code random} and {@code timer}, so a simulation can replay them. */
+    public SessionRegistry(int nodeId, int maxSessionCount, MeterRegistry meters, RandomGenerator random, Timer timer) {
         Preconditions.checkArgument(
                 maxSessionCount > 0 && maxSessionCount <= 1 << (SEQUENCE_BITS - 1),
                 "maxSessionCount %s is out of range",
                 maxSessionCount);
         this.nodeId = nodeId;
+        this.random = random;
+        this.timer = timer;
         this.maxSessionCount = maxSessionCount;
         this.sessionSlots = new Semaphore(maxSessionCount);
         Gauge.builder("tidemark.gateway.sessions", sessionSlots, slots -> maxSessionCount - slots.availablePermits())
@@ -67,6 +81,10 @@ public final class SessionRegistry implements AutoCloseable {
 
     private static int createProcessId(int issuerId, long sequence) {
         return (issuerId << SEQUENCE_BITS | (int) (sequence & ((1 << SEQUENCE_BITS) - 1))) & Integer.MAX_VALUE;
+    }
+
+    public RandomGenerator getRandom() {
+        return random;
     }
 
     int getNodeId() {

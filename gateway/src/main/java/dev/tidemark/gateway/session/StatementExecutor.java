@@ -49,7 +49,7 @@ final class StatementExecutor {
     private final StatementPreparer preparer;
     private final ResultWriter results;
     private final CommandExecutor commands;
-    private final StatementSeeds seeds = new StatementSeeds();
+    private final StatementSeeds seeds;
     private final StatementStore store;
     private final CursorStore cursors;
 
@@ -77,6 +77,7 @@ final class StatementExecutor {
         this.access = access;
         this.preparer = preparer;
         this.store = store;
+        this.seeds = new StatementSeeds(services.registry().getRandom());
         this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
         this.commands = new CommandExecutor(machine, settings, store, preparer, results);

@@ -80,6 +80,10 @@ final class OpenTransaction {
         return writeAttempted;
     }
 
+    void markWriteAttempted() {
+        writeAttempted = true;
+    }
+
     /** Makes all further writes and the commit fail with {@code error}, whatever is rolled back to a savepoint. */
     void fail(SqlError error) {
         fatalError = error;

@@ -79,6 +79,10 @@ final class StatementRunner {
         return transaction != null && transaction.hasAttemptedWrite();
     }
 
+    void markWriteAttempted() {
+        getTransaction().markWriteAttempted();
+    }
+
     boolean hasLockingRead() {
         return transaction != null && transaction.hasLockingRead();
     }

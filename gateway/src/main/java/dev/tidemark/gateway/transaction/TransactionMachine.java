@@ -454,6 +454,14 @@ public final class TransactionMachine {
     /** Notes that a write whose user and text have {@code textDigest} has failed before it could be queued. */
     public void recordUnqueuedWrite(long textDigest, SqlError error) {
         unorderedWrites.addFailedWrite(textDigest, error);
+        if (state == State.EXPLICIT
+                && mayHaveSavepoint()
+                && settings.getValues().atomicMode()
+                && settings.peekRequestId() != null) {
+            // A resubmission queues a placeholder for it, and both must give the block an outcome.
+            atomic = true;
+            runner.markWriteAttempted();
+        }
     }
 
     /** As {@link #checkTransactionBlock}, and then answers the queue. */

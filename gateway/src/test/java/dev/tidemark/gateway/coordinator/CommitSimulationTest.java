@@ -18,7 +18,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import io.micrometer.core.instrument.Counter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -167,31 +166,41 @@ class CommitSimulationTest {
     }
 
     static void verifyFinalState(SimulatedCluster cluster, SimulatedHistory history) {
-        SimulatedStore store = cluster.getStore();
-        Map<String, List<Row>> expectedRows = history.verify().listRows();
-        for (TableDefinition table : cluster.getState().catalog().tables().values()) {
-            if (expectedRows.containsKey(table.name())) {
-                int[] visibleColumns = IntStream.range(0, table.columns().size())
-                        .filter(index -> !table.columns().get(index).hidden())
-                        .toArray();
-                assertThat(store.listRows(table.id(), store.getLastTimestamp()).stream()
-                                .map(row -> Row.of(Arrays.stream(visibleColumns)
-                                        .mapToObj(row::get)
-                                        .toArray())))
-                        .as(table.name())
-                        .containsExactlyInAnyOrderElementsOf(expectedRows.get(table.name()));
-            }
-        }
-        assertThat(Stream.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)
-                        .flatMap(table -> store.listRows(table.id(), store.getLastTimestamp()).stream()
-                                .filter(row -> TransactionId.fromKeyColumns(row)
-                                        .getOutcomeTable()
-                                        .equals(table)))
-                        .flatMap(row -> OutcomeRow.decode(row).stream())
-                        .filter(Outcome::committed)
+        history.verify()
+                .listRows()
+                .forEach((name, expectedRows) -> assertThat(listVisibleRows(
+                                cluster, name, cluster.getStore().getLastTimestamp()))
+                        .as(name)
+                        .containsExactlyInAnyOrderElementsOf(expectedRows));
+        assertThat(streamCommittedOutcomes(cluster)
                         .filter(outcome -> !(outcome.id() instanceof TransactionId.Session session
                                 && session.sessionId().startsWith(SimulatedMaintainer.SESSION_PREFIX))))
                 .as("committed outcomes")
                 .hasSize(history.getCommitCount());
+    }
+
+    static List<Row> listVisibleRows(SimulatedCluster cluster, String tableName, long timestamp) {
+        TableDefinition table = cluster.getState().catalog().tables().values().stream()
+                .filter(candidate -> candidate.name().equals(tableName))
+                .findAny()
+                .orElseThrow();
+        int[] visibleColumns = IntStream.range(0, table.columns().size())
+                .filter(index -> !table.columns().get(index).hidden())
+                .toArray();
+        return cluster.getStore().listRows(table.id(), timestamp).stream()
+                .map(row ->
+                        Row.of(Arrays.stream(visibleColumns).mapToObj(row::get).toArray()))
+                .toList();
+    }
+
+    static Stream<Outcome> streamCommittedOutcomes(SimulatedCluster cluster) {
+        SimulatedStore store = cluster.getStore();
+        return Stream.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)
+                .flatMap(table -> store.listRows(table.id(), store.getLastTimestamp()).stream()
+                        .filter(row -> TransactionId.fromKeyColumns(row)
+                                .getOutcomeTable()
+                                .equals(table)))
+                .flatMap(row -> OutcomeRow.decode(row).stream())
+                .filter(Outcome::committed);
     }
 }
