@@ -9,7 +9,7 @@
 |---|---|
 | Call `TransactionMachine` | Not built. The test would repeat `Session` and `StatementExecutor`, where errors, skipping and ids are handled, and would change with every restructuring |
 | Run `ConnectionTask` | Not built. The handshake starts a real timer thread, which could fail a seed on a loaded machine |
-| Run `Session` on Netty's `EmbeddedChannel` | Chosen. The product only had to take its timer and its random generator as parameters |
+| Run `Session` on Netty's `EmbeddedChannel` | Chosen. The product only had to take its timer, its clock and its random generator as parameters. Hidden row ids contain `now()`, so the real clock made seeds differ |
 
 ## The oracle
 
@@ -32,6 +32,7 @@ Wrong guesses of the model, each found by a seed:
 | An equal resubmission of a chain got TM002 if a block had only a write that failed to plan. The first submission gave that block no outcome, and the second ran a placeholder | 1 in 4,000 | Such a write counts as attempted |
 | A batch that failed with 40001 first sent a row count from a later state than its earlier results | 1 in 1,000 | A conflict sends no results |
 | A simple Query that failed before its assignment of an id left the next write unnamed | 1 in 1,500 | Found in the new rules of K178, before their release |
+| After a lost response, a write with `RETURNING *` and no request id got TM001 for its own commit | Most | Found in the fix of K161, before its release |
 
 None lost or repeated a write of a client that stops at an error.
 

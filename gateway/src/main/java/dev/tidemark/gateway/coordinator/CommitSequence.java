@@ -160,7 +160,9 @@ final class CommitSequence {
                 return recorded;
             }
             // After a conflict, the results would belong to another state than those that the client has received.
-if (isStarted && hasFailedStatement(workspace.getLive()) && e.getState() != SqlState.SERIALIZATION_FAILURE
+            if (isStarted
+                    && hasFailedStatement(workspace.getLive())
+                    && e.getState() != SqlState.SERIALIZATION_FAILURE
                     && e.getState() != SqlState.UNDEFINED_TABLE
                     && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 return createFailedResult(e.getError(), Results.takeSucceeded(workspace.getLive()));

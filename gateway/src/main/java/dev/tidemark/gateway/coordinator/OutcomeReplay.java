@@ -255,7 +255,10 @@ public final class OutcomeReplay {
         if (outcome.signature() instanceof OutcomeSignature signature && signature.hasColumnNames(outputCount)) {
             return !signature.hasDigest(outputCount + index, statement.digest().hashColumnNames());
         }
-        return planned.returnsRows() && statement.digest().mayExpandColumns();
+        // The outcome of a session id has no names either, but it is that of this very execution.
+        return outcome.id() instanceof TransactionId.Request
+                && planned.returnsRows()
+                && statement.digest().mayExpandColumns();
     }
 
     private StatementOutput takeOutput(int index, Statement statement, LiveStatement planned) {

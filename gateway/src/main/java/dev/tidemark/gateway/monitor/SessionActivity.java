@@ -18,6 +18,7 @@ import dev.tidemark.gateway.wire.FrontendConnection;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ public final class SessionActivity {
     private final int secretKey;
     private final FrontendConnection connection;
     private final Timer timer;
+    private final InstantSource clock;
     private final Object timeoutLock = new Object();
     private final long startMicros = getNowMicros();
 
@@ -82,12 +84,19 @@ public final class SessionActivity {
         }
     }
 
-    SessionActivity(String sessionId, int processId, int secretKey, FrontendConnection connection, Timer timer) {
+    SessionActivity(
+            String sessionId,
+            int processId,
+            int secretKey,
+            FrontendConnection connection,
+            Timer timer,
+            InstantSource clock) {
         this.sessionId = sessionId;
         this.processId = processId;
         this.secretKey = secretKey;
         this.connection = connection;
         this.timer = timer;
+        this.clock = clock;
         connection.addCloseListener(this::cancelIfAbandoned);
     }
 
@@ -115,7 +124,10 @@ public final class SessionActivity {
     }
 
     public static long getNowMicros() {
-        Instant now = Instant.now();
+        return toMicros(Instant.now());
+    }
+
+    private static long toMicros(Instant now) {
         return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
     }
 
@@ -197,7 +209,7 @@ public final class SessionActivity {
 
     /** Returns the start time, which is the statement's value of {@code now()}. */
     public long beginStatement(String visibleText) {
-        long nowMicros = getNowMicros();
+        long nowMicros = toMicros(clock.instant());
         statementText = visibleText;
         statementStartMicros = nowMicros;
         return nowMicros;

@@ -15,6 +15,7 @@ import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -44,6 +45,7 @@ public final class SessionRegistry implements AutoCloseable {
     private final RandomGenerator random;
 
     private final Timer timer;
+    private final InstantSource clock;
     private final Map<Integer, SessionActivity> connections = new ConcurrentHashMap<>();
     private final AtomicLong connectionSequence = new AtomicLong();
     private final Semaphore sessionSlots;
@@ -56,11 +58,18 @@ public final class SessionRegistry implements AutoCloseable {
                 meters,
                 new SecureRandom(),
                 new HashedWheelTimer(
-                        new DefaultThreadFactory("gateway-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS));
+                        new DefaultThreadFactory("gateway-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS),
+                InstantSource.system());
     }
 
-    /** The sessions have no other source of randomness and timeouts than {@code random} and {@code timer}, so a simulation can replay them. */
-    public SessionRegistry(int nodeId, int maxSessionCount, MeterRegistry meters, RandomGenerator random, Timer timer) {
+    /** The sessions have no other source of randomness, timeouts and {@code now()} than these, so a simulation can replay them. */
+    public SessionRegistry(
+            int nodeId,
+            int maxSessionCount,
+            MeterRegistry meters,
+            RandomGenerator random,
+            Timer timer,
+            InstantSource clock) {
         Preconditions.checkArgument(
                 maxSessionCount > 0 && maxSessionCount <= 1 << (SEQUENCE_BITS - 1),
                 "maxSessionCount %s is out of range",
@@ -68,6 +77,7 @@ public final class SessionRegistry implements AutoCloseable {
         this.nodeId = nodeId;
         this.random = random;
         this.timer = timer;
+        this.clock = clock;
         this.maxSessionCount = maxSessionCount;
         this.sessionSlots = new Semaphore(maxSessionCount);
         Gauge.builder("tidemark.gateway.sessions", sessionSlots, slots -> maxSessionCount - slots.availablePermits())
@@ -103,7 +113,8 @@ public final class SessionRegistry implements AutoCloseable {
                     createProcessId(nodeId, sequence),
                     random.nextInt(),
                     connection,
-                    timer);
+                    timer,
+                    clock);
             if (connections.putIfAbsent(activity.getProcessId(), activity) == null) {
                 return activity;
             }

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 final class PipelineClient {
     private static final long MAX_SUBMISSION_DELAY_NANOS = 4_000_000;
 
-private final PipelineSimulation simulation;
+    private final PipelineSimulation simulation;
     private final SplittableRandom random;
     private final String userName;
     private final boolean isAtomic;
@@ -38,11 +38,12 @@ private final PipelineSimulation simulation;
             return;
         }
         if (random.nextInt(3) == 0) {
-simulation.platform.runInBackground(() -> {
-simulation.platform.sleep(simulation.platform.drawDelayNanos(MAX_SUBMISSION_DELAY_NANOS), new Cancellation());
-submitElsewhere(userName, drawResubmission(script));
-});
-}
+            simulation.platform.runInBackground(() -> {
+                simulation.platform.sleep(
+                        simulation.platform.drawDelayNanos(MAX_SUBMISSION_DELAY_NANOS), new Cancellation());
+                submitElsewhere(userName, drawResubmission(script));
+            });
+        }
         submitRequest(script);
         while (random.nextInt(5) < (connection == null ? 4 : 2)) {
             switch (random.nextInt(12)) {
@@ -89,8 +90,6 @@ submitElsewhere(userName, drawResubmission(script));
                     && (assignmentIndex >= sentCount + exchange.completions.size()
                             || exchange.status == 'I'
                             || pipeline.contains(Command.COMMIT));
-            // The server does not examine the rest of a simple Query that has failed.
-            lacksId |= script.isSimple() && assignmentIndex > sentCount + exchange.completions.size();
             sentCount += pipeline.size();
             if (connection != null
                     && exchange.errorState != null

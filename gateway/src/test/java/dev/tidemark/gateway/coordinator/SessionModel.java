@@ -47,9 +47,9 @@ final class SessionModel {
     private boolean mayRefuseWrites;
 
     /** Whether an error has ended the id, which must not name what the client sends next. */
-private boolean hasFailedOutsideBlock;
+    private boolean hasFailedOutsideBlock;
 
-/** Whether responses are missing, so that any prefix of the remaining transactions may commit. The client then disconnects. */
+    /** Whether responses are missing, so that any prefix of the remaining transactions may commit. The client then disconnects. */
     private boolean isUncertain;
 
     private Exchange exchange;
@@ -181,14 +181,15 @@ private boolean hasFailedOutsideBlock;
     private String findRefusal(int index) {
         Command command = exchange.commands.get(index);
         Kind kind = command.kind();
-        if (status == 'E' && !EnumSet.of(Kind.COMMIT, Kind.ROLLBACK, Kind.ROLLBACK_TO, Kind.SYNC)
+        if (status == 'E'
+                && !EnumSet.of(Kind.COMMIT, Kind.ROLLBACK, Kind.ROLLBACK_TO, Kind.SYNC)
                         .contains(kind)) {
             return "25P02";
         }
         if (command.isWrite() && hasFailedOutsideBlock) {
-return "25P01";
-}
-return switch (kind) {
+            return "25P01";
+        }
+        return switch (kind) {
             case READ_DEPENDENT_WRITE -> status == 'T' && !isAtomic ? "25001" : null;
             case DDL ->
                 status == 'T'
@@ -242,7 +243,7 @@ return switch (kind) {
         requestHistory = new ArrayList<>();
         mayRefuseWrites = false;
         isSplit = false;
-hasFailedOutsideBlock = false;
+        hasFailedOutsideBlock = false;
     }
 
     /** In split mode it commits the blind writes before it, and then itself at the next timestamp. */
@@ -332,9 +333,9 @@ hasFailedOutsideBlock = false;
                 status == 'T' && refusal == null && rest.stream().anyMatch(later -> later.kind() == Kind.COMMIT);
         if (status == 'I' || (mayBeErrorOfCommit && exchange.status == 'I')) {
             endTransaction();
-hasFailedOutsideBlock = requestId != null;
-status = 'I';
-} else {
+            hasFailedOutsideBlock = requestId != null;
+            status = 'I';
+        } else {
             assertThat(command.kind() != Kind.COMMIT || error.equals("57014"))
                     .as("a failed COMMIT ends its block")
                     .isTrue();

@@ -18,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,12 @@ final class SimulatedConnection {
                 planCaches.apply(relations),
                 Admission.createDefault(coordinator.getResources().memory(), meters),
                 new SessionRegistry(
-                        1, 1, meters, platform.getRandom(), new SimulatedTimer(platform, this::wakeUpSession)),
+                        1,
+                        1,
+                        meters,
+                        platform.getRandom(),
+                        new SimulatedTimer(platform, this::wakeUpSession),
+                        () -> Instant.EPOCH.plusNanos(platform.getNanos())),
                 null,
                 relations,
                 new GatewayMetrics(meters),

@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.TimerTask;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,12 @@ class SessionActivityTest {
         };
         try {
             SessionActivity activity = new SessionActivity(
-                    "session", 1, 1, new FrontendConnection(new EmbeddedChannel(), MemoryContext.UNTRACKED), timer);
+                    "session",
+                    1,
+                    1,
+                    new FrontendConnection(new EmbeddedChannel(), MemoryContext.UNTRACKED),
+                    timer,
+                    InstantSource.system());
             activity.beginPipeline(TimeUnit.HOURS.toMillis(1));
             activity.beginPipeline(TimeUnit.HOURS.toMillis(1));
 
