@@ -22,3 +22,8 @@ It can miss a single one: where a checkpoint falls between the two writes on all
 - `/health` stays 200. All replicas apply the same commit, so a load balancer would remove every node.
 - The metric and the warning end when the table is dropped, so that an alert can be cleared. `tidemark.stale_commits` keeps the row, because workloads drop tables before their last check.
 - The cluster fixture reads the logs and not the relation, because a test may end with its nodes stopped or wiped.
+
+## Proof
+
+On a build with the planted bug `skipped-catch-up`, `run freight`, `run history`, `run micro` and `run dispatch` each reported `stale_commit` and exited with status 1.
+`run large`, `run capacity` and `compare` end with the same check, but were not run on that build. `StaleCommitTest` commits an invalid stage on a real node, and checks each report and the fixture's failure.
