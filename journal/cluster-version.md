@@ -55,8 +55,22 @@ of 0.3.0 and earlier. A view of 0.4.0 has no such record, so a future fix of the
 - Logins are refused with 57P03 during the upgrade, where they used to wait for up to 30 s.
 - The outcomes of timed ids of 0.2.0 are copied, not moved. Each replica discards expired rows in its own time, so a deletion could retract a row that is already gone.
 - `ManifestUpgrade`, `HistoryCheck` and `UnidentifiedReplicas` stay in `worker`. They act on one node's files when it opens them, like decoders.
+- Removing the second read made `SeveralMaximaFoldTest` fail with 521 mismatches. The 60 s had covered every simulation, so their timed ids had never skipped the probe, and a simulated gateway does not poll for early ids.
+
+## Measurements
+
+Three nodes on four cores of a shared machine, one run each, with an index, a unique constraint and a materialized view. The times are those of `cluster start`, most of which is the start of the JVMs.
+
+| Data of 0.4.0 | Restart with 0.4.0 | First start with 0.5.0 |
+|---|---|---|
+| 1,000 rows | 8.7 s | 10.9 s |
+| 2,000,000 rows | 8.1 s | 9.5 s |
+
+Clusters of 0.2.0 and 0.3.0 with 1,000 rows took 12.1 and 11.5 s. In each run exactly one of the three gateways raised the version, and a resubmitted timed id did not commit again.
+
+The recorded files of 0.4.0 predate its last commit, but no product source changed in between. The released build opens them without repairing anything, and restores their backup.
 
 ## Left for rolling upgrades
 
-None of these needs another format: a setting that lowers the range which a node reports, so that an operator can hold the version after the last restart; gateways that notice the raise without closing sessions, which they
-already do as for any DDL; and a test with two builds.
+None of these needs another format: a setting that lowers the range which a node reports, so that an operator can hold the version after the last restart; a test with two builds;
+and running the raise under load, where it competes with DDL like any change of the catalog. Only one version exists so far, so no format has been gated by it yet.
