@@ -9,7 +9,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.codec.Tag;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
 public sealed interface SequencerRequest
@@ -23,7 +22,7 @@ public sealed interface SequencerRequest
                 SequencerRequest.AllocateSequence,
                 SequencerRequest.Propose,
                 SequencerRequest.LeaseRows,
-                SequencerRequest.ReadLease {
+                SequencerRequest.AwaitReservation {
     /** Makes every request for {@code ids} that was sent earlier end in a mismatch, unless it has already committed. */
     @Tag(0xB410B87A)
     record Barrier(List<TransactionId> ids) implements SequencerRequest {}
@@ -41,14 +40,10 @@ public sealed interface SequencerRequest
      * claim is advice to other large writes: it delays no request, and no result depends on it.
      *
      * @param readTimestamp the response also has the recent claims whose stages committed after this
-     * @param description what other gateways need to recognize an overlap; null to repeat the question and renew the claim
+     * @param description what other gateways need to recognize an overlap
      */
     @Tag(0x8B699F4E)
-    record ClaimRows(
-            long stageId,
-            int tableId,
-            long readTimestamp,
-            @Nullable Bytes description) implements SequencerRequest {}
+    record ClaimRows(long stageId, int tableId, long readTimestamp, Bytes description) implements SequencerRequest {}
 
     /**
      * Appends chunks under one sequence number. Repeating it has no effect.
@@ -86,7 +81,11 @@ public sealed interface SequencerRequest
         public static final long TIMEOUT_MICROS = 2_000_000;
     }
 
-    /** Returns the value 1 while {@code ownerId} holds a lease, and otherwise 0. */
+    /**
+     * Waits for about a second at most until a reservation ends. The value of the response is 1 if it is still held, and otherwise 0.
+     *
+     * @param stageId the stage of the waiter, whose own reservations this renews, or 0
+     */
     @Tag(0x322C24FF)
-    record ReadLease(long ownerId) implements SequencerRequest {}
+    record AwaitReservation(ReservationId reservation, long stageId) implements SequencerRequest {}
 }

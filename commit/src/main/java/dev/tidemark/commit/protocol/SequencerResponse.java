@@ -41,7 +41,7 @@ public sealed interface SequencerResponse {
     @Tag(0x09C3C5E9)
     record Done(long timestamp, long value) implements SequencerResponse {}
 
-    /** The answer to {@link SequencerRequest.ClaimRows}. The claims have descriptions only if the request had one. */
+    /** The answer to {@link SequencerRequest.ClaimRows}.  */
     @Tag(0x6C899F18)
     record OlderClaims(List<SequencerRequest.ClaimRows> claims) implements SequencerResponse {}
 
@@ -68,9 +68,9 @@ public sealed interface SequencerResponse {
     @Tag(0x4D5123CC)
     record Indeterminate() implements SequencerResponse {}
 
-    /** Nothing was written, because the request changes a row that {@code ownerId} has {@linkplain SequencerRequest.LeaseRows leased}. */
+    /** Nothing was written, because of a reservation that can last long. The gateway {@linkplain SequencerRequest.AwaitReservation waits} for its end. */
     @Tag(0x6A0B2AFA)
-    record RowLeased(long ownerId) implements SequencerResponse {}
+    record Deferred(ReservationId reservation) implements SequencerResponse {}
 
     /**
      * The results after folding {@code updateCount} updates.

@@ -87,10 +87,6 @@ final class FoldEvaluator {
             return effects.stream().anyMatch(effect -> effect.changes().getLength() > 0);
         }
 
-        List<Effect> decodeEffects() {
-            return effects.stream().map(EncodedEffect::decode).toList();
-        }
-
         /** Returns the effects in a range of the statements of {@code request}, without those of discarded statements. */
         List<EncodedEffect> listCommittedEffects(CommitRequest request, int startIndex, int endIndex) {
             List<EncodedEffect> committed = new ArrayList<>(endIndex - startIndex);
@@ -122,6 +118,11 @@ final class FoldEvaluator {
         } catch (RuntimeException | StackOverflowError e) {
             LOGGER.warn("cannot keep the queue head of a commit request", e);
         }
+    }
+
+    /** Returns whether {@code request}, which could not be folded, reads a queue head of which too few rows are known. */
+    boolean needsRefill(CommitRequest request) {
+        return request.reads().head() instanceof QueueHead head && !heads.hasRows(head.hint());
     }
 
     /** Returns whether the hashes of the reads of {@code request} alone show that it is valid at the end of the tail. */
@@ -167,12 +168,6 @@ final class FoldEvaluator {
         } finally {
             stepCount += FOLD_STEPS + budgets.getChargedSteps();
         }
-    }
-
-    /** Returns whether {@code reads} depend on changes that the tail does not hold, such as those of a staged commit. */
-    boolean isFarBehind(List<ReadSpec> reads, long readTimestamp, Catalog catalog) {
-        return reads.stream()
-                .anyMatch(spec -> tail.lacksChanges(spec, catalog.getTable(spec.tableId()), readTimestamp));
     }
 
     private boolean hasConflict(List<ReadSpec> specs, CommitRequest request, Catalog catalog, FoldBudgets budgets) {

@@ -94,6 +94,11 @@ final class QueueHeadCache {
         return List.of(new CarriedRead(hint, rows), new CarriedRead(prefix.createRead(entry.table), rows));
     }
 
+    /** Returns whether the last {@link #findReads} of {@code hint} had enough rows, or a refill has followed it. */
+    boolean hasRows(ReadSpec hint) {
+        return entries.containsKey(hint);
+    }
+
     /** Like {@link #findReads}, but returns null if advancing the entry may cost much more than advancing a read at {@code readTimestamp}. */
     @Nullable
     List<CarriedRead> findRecentReads(

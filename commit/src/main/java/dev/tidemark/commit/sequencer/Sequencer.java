@@ -1,7 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
 import com.google.common.collect.Lists;
-import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.disk.DiskLimits;
@@ -18,16 +17,12 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.SequencerResponse.Done;
-import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +49,10 @@ public final class Sequencer {
     private final FoldEvaluator foldEvaluator;
     private final ContentionTracker contention = new ContentionTracker();
     private final PlanRegistry plans = new PlanRegistry();
-    private final Reservations reservations = new Reservations();
-    private final CatalogReservation catalogReservation = new CatalogReservation(reservations::addResumable);
-    private final RowLeases leases = new RowLeases();
-    private final FoldQueue foldQueue = new FoldQueue();
+    private final CommitScheduler scheduler;
     private final DiskAdmission disks;
-    private final StageCommitQueue stageCommits;
+    private final FoldQueue foldQueue = new FoldQueue();
+
     private final LockManager locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
@@ -102,7 +95,7 @@ public final class Sequencer {
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
         disks = new DiskAdmission(entryWriter);
-        stageCommits = new StageCommitQueue(clock);
+        scheduler = new CommitScheduler(tail, entryWriter, clock, metrics);
         locks = new LockManager(lockHistory, tail, entryWriter, clock);
         lastDecayMicros = clock.getMonotonicMicros();
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
@@ -114,8 +107,10 @@ public final class Sequencer {
             case CommitRequest commit -> {
                 plans.registerAll(commit.plans());
                 foldEvaluator.addRefill(commit, entryWriter.getState().catalog());
-                boolean isResuming = reservations.hasResumable();
-                orderCommit(new PendingCommit(commit, recipient, commitRequestCount++), Origin.GATEWAY);
+                boolean isResuming = scheduler.hasResumableCommits();
+                orderCommit(
+                        new PendingCommit(commit, recipient, commitRequestCount++, clock.getMonotonicMicros()),
+                        Origin.GATEWAY);
                 if (!isResuming) {
                     resumeDeferredCommits();
                 }
@@ -125,20 +120,18 @@ public final class Sequencer {
             case SequencerRequest.Barrier barrier -> entryWriter.sendAfterCommit(recipient, appendBarrier(barrier));
             case SequencerRequest.Fence fence -> entryWriter.sendAfterCommit(recipient, appendFence(fence));
             case SequencerRequest.OpenStage open -> entryWriter.sendAfterCommit(recipient, openStage(open));
-            case SequencerRequest.ClaimRows claim ->
-                entryWriter.sendAfterCommit(recipient, stageCommits.recordClaim(claim));
+            case SequencerRequest.ClaimRows claim -> entryWriter.sendAfterCommit(recipient, scheduler.claimRows(claim));
             case SequencerRequest.AllocateSequence allocation ->
                 entryWriter.sendAfterCommit(recipient, allocateSequence(allocation));
             case SequencerRequest.Propose(ControlRecord record) ->
                 entryWriter.sendAfterCommit(recipient, appendProposal(record));
-            case SequencerRequest.ReadLease(long ownerId) ->
-                entryWriter.sendAfterCommit(
-                        recipient, new Done(entryWriter.takeTimestamp(), leases.hasOwner(ownerId) ? 1 : 0));
+            case SequencerRequest.AwaitReservation wait -> scheduler.awaitReservation(wait, recipient);
             case SequencerRequest.LeaseRows lease -> {
-                leases.applyRequest(lease, clock.getMonotonicMicros());
+                scheduler.leaseRows(lease);
                 entryWriter.sendAfterCommit(recipient, new Done(entryWriter.takeTimestamp(), 0));
             }
         }
+        scheduler.answerEndedWaits();
     }
 
     /**
@@ -148,11 +141,7 @@ public final class Sequencer {
     public boolean resumeCommits(long sliceSteps) {
         sliceEndSteps = foldEvaluator.getStepCount() + sliceSteps;
         long nowMicros = clock.getMonotonicMicros();
-        if (!reservations.isEmpty()) {
-            reservations.expireReservations(nowMicros);
-        }
-        catalogReservation.expireReservation(nowMicros);
-        leases.expireLeases(nowMicros);
+        scheduler.expireReservations(nowMicros);
         locks.expireLeasesAndWaits(nowMicros);
         resumeDeferredCommits();
         // The commits that a reservation deferred are older, but must not starve these.
@@ -163,12 +152,13 @@ public final class Sequencer {
             lastDecayMicros = nowMicros;
             contention.halveCounts();
         }
+        scheduler.answerEndedWaits();
         return hasRunnableCommits();
     }
 
     /** Returns whether commits wait for nothing but {@link #resumeCommits}. */
     public boolean hasRunnableCommits() {
-        return reservations.hasResumable() || !foldQueue.isEmpty();
+        return scheduler.hasResumableCommits() || !foldQueue.isEmpty();
     }
 
     /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
@@ -188,7 +178,7 @@ public final class Sequencer {
     }
 
     public boolean hasReservations() {
-        return !reservations.isEmpty() || catalogReservation.isHeld();
+        return scheduler.hasShortReservations();
     }
 
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
@@ -218,8 +208,7 @@ public final class Sequencer {
             batch.getReplies().forEach(reply -> recipients.add(reply.recipient()));
         }
         pendingChunks.forEach(pending -> recipients.add(pending.recipient()));
-        reservations.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
-        catalogReservation.listWaiters().forEach(pending -> recipients.add(pending.recipient()));
+        recipients.addAll(scheduler.listRecipients());
         foldQueue.listCommits().forEach(pending -> recipients.add(pending.recipient()));
         recipients.addAll(locks.listRecipients());
         return recipients;
@@ -232,96 +221,47 @@ public final class Sequencer {
         return foldEvaluator.getStepCount() - startSteps;
     }
 
+    /** Validates {@code pending}, lets the scheduler defer it, folds it, and appends it. */
     private void orderCommit(PendingCommit pending, Origin origin) {
         CommitRequest request = pending.request();
-        SequencerResponse response = checkPreconditions(request);
-        if (response == null && mustWaitForOlderStage(request)) {
-            response = createMismatch(false, StageCommitQueue.RETRY_DELAY_MICROS);
+        if (checkPreconditions(request) instanceof SequencerResponse refusal) {
+            scheduler.sendResponse(pending, refusal);
+        } else if (!scheduler.trySchedule(pending, origin == Origin.RESERVATION)) {
+            foldCommit(pending, origin);
         }
-        // Other commits wait for the holder of a reservation of rows, so it does not wait for the catalog.
-        if (response == null && !reservations.isHeldBy(request) && catalogReservation.tryDefer(pending)) {
-            metrics.deferrals().increment();
-            return;
-        }
-        response = response == null ? foldOrDefer(pending, origin) : response;
-        if (response == null) {
-            return;
-        }
-        // After a CatalogMismatch the holder sends its request again without catching up.
-        if (!(response instanceof Mismatch mismatch && mismatch.reserved())
-                && !(response instanceof SequencerResponse.CatalogMismatch)) {
-            releaseReservation(request);
-        }
-        if (request.reservation() != null) {
-            catalogReservation.recordResponse(request, response, clock.getMonotonicMicros());
-            if (!(response instanceof Mismatch || response instanceof SequencerResponse.CatalogMismatch)) {
-                reservations.removeWaiter(request.reservation().ownerId());
-            }
-        }
-        stageCommits.recordResponse(request, response);
-        entryWriter.sendAfterCommit(pending.recipient(), response);
         if (request.locks() != null) {
             locks.resumeWaiters();
         }
     }
 
-    /** Returns null if the request waits, for a reservation or to be folded. */
-    private @Nullable SequencerResponse foldOrDefer(PendingCommit pending, Origin origin) {
+    private void foldCommit(PendingCommit pending, Origin origin) {
         CommitRequest request = pending.request();
-        boolean isResumed = origin == Origin.RESERVATION;
-        if (pending.handOverCount() > 0) {
-            return grantReservation(pending);
-        }
-        // A request that would only be deferred again is not folded.
-        if ((isResumed || request.reads().head() != null) && tryDefer(pending, pending.deferredEffects())) {
-            return null;
-        }
-        if (pending.awaitsReservation()) {
-            return handleMismatch(pending, isResumed);
-        }
         if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
-            return commitUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request));
-        }
-        if (origin == Origin.GATEWAY && mustQueueFold(request)) {
+            appendUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request));
+        } else if (origin == Origin.GATEWAY && mustQueueFold(request)) {
             metrics.queuedFolds().increment();
             foldQueue.add(pending);
-            return null;
+        } else if (foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1)
+                        instanceof FoldEvaluator.Result result
+                && (result.foldedUpdateCount() == 0
+                        || request.locks() == null
+                        || !locks.preventsFolding(request.locks()))) {
+            appendUnlessDeferred(pending, result);
+        } else {
+            // The refill of another request can make one that needs it foldable.
+            scheduler.handleMismatch(
+                    foldEvaluator.needsRefill(request) ? pending : pending.withAwaitedReservation(),
+                    origin == Origin.RESERVATION);
         }
-        FoldEvaluator.Result result =
-                foldEvaluator.foldRequest(request, entryWriter.getState(), entryWriter.getLastTimestamp() + 1);
-        boolean isMismatch = result == null
-                || (result.foldedUpdateCount() > 0
-                        && request.locks() != null
-                        && locks.preventsFolding(request.locks()));
-        return isMismatch
-                ? handleMismatch(pending, isResumed)
-                : commitUnlessDeferred(pending, Objects.requireNonNull(result));
-    }
-
-    private boolean tryDefer(PendingCommit pending, List<Effect> effects) {
-        boolean isDeferred = reservations.tryDefer(pending, effects);
-        if (isDeferred) {
-            metrics.deferrals().increment();
-        }
-        return isDeferred;
     }
 
     /** The holder of a reservation never waits, because other commits wait for it. */
     private boolean mustQueueFold(CommitRequest request) {
-        return (hasRunnableCommits() || !hasStepsInSlice()) && !reservations.isHeldBy(request);
+        return (hasRunnableCommits() || !hasStepsInSlice()) && !scheduler.holdsReads(request);
     }
 
     private boolean hasStepsInSlice() {
         return foldEvaluator.getStepCount() < sliceEndSteps;
-    }
-
-    /** The holder of a reservation or a lease is already delaying small commits, so it finishes first. */
-    private boolean mustWaitForOlderStage(CommitRequest request) {
-        CommitRequest.StageCommit stage = request.stage();
-        return stage != null
-                && !reservations.isHeldBy(request)
-                && !leases.isHeldBy(request)
-                && stageCommits.mustWait(stage);
     }
 
     /** Returns the response to a request that cannot commit, whatever it read. */
@@ -339,7 +279,7 @@ public final class Sequencer {
                         : request.readTimestamp();
             }
             if (entryWriter.mayHaveOutcome(transaction.idHash(), absentTimestamp)) {
-                return createMismatch(false, 0);
+                return scheduler.createMismatch(false, 0);
             }
             SqlError refusal =
                     transaction.firstId() == null ? null : findRefusal(transaction.firstId(), transaction.idTime());
@@ -363,23 +303,19 @@ public final class Sequencer {
         return openStage != null && openStage.isComplete(stage.chunkCount()) ? null : refuseDroppedStage();
     }
 
-    /** Returns null if the request must wait for a reservation to end. */
-    private @Nullable SequencerResponse commitUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
-        CommitRequest request = pending.request();
-        if (disks.checkCommit(request, result.effects()) instanceof SequencerResponse refusal) {
-            return refusal;
+    private void appendUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
+        if (disks.checkCommit(pending.request(), result.effects()) instanceof SequencerResponse refusal) {
+            scheduler.sendResponse(pending, refusal);
+        } else if (!scheduler.tryDefer(pending, new ProposedChanges(pending.request(), result.effects()))) {
+            scheduler.sendResponse(pending, appendCommit(pending.request(), result));
         }
-        if (leases.findConflict(request, result.effects()) instanceof SequencerResponse.RowLeased leased) {
-            return leased;
-        }
-        if (reservations.mayCover(request, result.effects()) && tryDefer(pending, result.decodeEffects())) {
-            return null;
-        }
+    }
+
+    private SequencerResponse appendCommit(CommitRequest request, FoldEvaluator.Result result) {
+
         List<Long> timestamps = entryWriter.appendTransactions(request, result);
         disks.recordCommit(request, result.effects());
-        if (reservations.isHeldBy(request)) {
-            reservations.handOverReservation(request, result.hasChanges());
-        }
+        scheduler.chooseSuccessors(request, result);
         metrics.transactions().increment(timestamps.size());
         if (request.locks() != null) {
             locks.recordCommit(request.locks(), timestamps);
@@ -398,63 +334,16 @@ public final class Sequencer {
                 result.error() == null ? entryWriter.getLastTimestamp() : entryWriter.takeTimestamp());
     }
 
-    /** Returns null if the request must wait before it may reserve. */
-    private @Nullable SequencerResponse handleMismatch(PendingCommit pending, boolean isResumed) {
-        CommitRequest request = pending.request();
-        if (!leases.isEmpty()
-                && leases.findConflict(
-                                request,
-                                FoldEvaluator.Result.ofUnchanged(request).effects())
-                        instanceof SequencerResponse.RowLeased leased) {
-            return leased;
-        }
-        CommitRequest.ReservationRequest terms = request.reservation();
-        if (terms == null || terms.timeoutMicros() == 0) {
-            return createMismatch(false, 0);
-        }
-        Catalog catalog = entryWriter.getState().catalog();
-        List<ReadSpec> reads = request.reads().listDependencies();
-        if (!reads.stream().allMatch(spec -> catalog.tables().containsKey(spec.tableId()))) {
-            return createRefusal(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: a table that the transaction read was dropped");
-        }
-        if (!terms.evenIfFarBehind() && foldEvaluator.isFarBehind(reads, request.readTimestamp(), catalog)) {
-            return createMismatch(false, 0);
-        }
-        // The refill of another request can make one with a queue head foldable.
-        PendingCommit waiter = request.reads().head() == null ? pending.withAwaitedReservation() : pending;
-        // The commits that the previous reservation deferred go first, or consecutive reservations could starve them.
-        if (releaseReservation(request) || (!isResumed && reservations.hasResumable())) {
-            metrics.deferrals().increment();
-            reservations.addResumable(waiter);
-            return null;
-        }
-        return tryDefer(waiter, FoldEvaluator.Result.ofUnchanged(request).decodeEffects())
-                ? null
-                : grantReservation(pending);
-    }
-
-    private SequencerResponse grantReservation(PendingCommit pending) {
-        long delayMicros = reservations.tryGrant(pending, clock.getMonotonicMicros());
-        metrics.reservations().increment(delayMicros == 0 ? 1 : 0);
-        return createMismatch(delayMicros == 0, delayMicros);
-    }
-
-    private boolean releaseReservation(CommitRequest request) {
-        return request.reservation() != null && reservations.releaseReservation(request, clock.getMonotonicMicros());
-    }
-
     private void resumeDeferredCommits() {
         for (int count = 0;
-                count < MAX_RESUMED_COUNT && reservations.hasResumable() && (count == 0 || hasStepsInSlice());
+                count < MAX_RESUMED_COUNT && scheduler.hasResumableCommits() && (count == 0 || hasStepsInSlice());
                 count++) {
-            orderCommit(Objects.requireNonNull(reservations.pollResumable()), Origin.RESERVATION);
+            orderCommit(scheduler.takeResumableCommit(), Origin.RESERVATION);
         }
     }
 
     private SequencerResponse appendChunk(SequencerRequest.AppendChunk request) {
-        stageCommits.recordChunk(request.stageId());
+        scheduler.renewStage(request.stageId());
         ClusterState.OpenStage stage = entryWriter.getState().stages().get(request.stageId());
         if (stage == null) {
             return refuseDroppedStage();
@@ -491,7 +380,7 @@ public final class Sequencer {
         if (entryWriter.getState().catalog().isRestoring()
                 || fence.readTimestamp() < entryWriter.getState().restoreTimestamp()
                 || entryWriter.mayHaveOutcome(fence.id().encodeKey().hashCode(), fence.readTimestamp())) {
-            return createMismatch(false, 0);
+            return scheduler.createMismatch(false, 0);
         }
         long timestamp = entryWriter.takeTimestamp();
         SqlError refusal = findRefusal(fence.id(), fence.id().parseTimeMicros().orElse(0));
@@ -517,7 +406,7 @@ public final class Sequencer {
 
     private SequencerResponse appendProposal(ControlRecord record) {
         if (record instanceof ControlRecord.StageDropped(long droppedStageId)) {
-            stageCommits.removeStage(droppedStageId);
+            scheduler.removeStage(droppedStageId);
         }
         if (record instanceof ControlRecord.TopologyChanged(Topology topology)
                 && topology.version() <= entryWriter.getState().topology().version()) {
@@ -549,11 +438,6 @@ public final class Sequencer {
                                 .withHint("Connect again.")
                         : null;
         };
-    }
-
-    private SequencerResponse createMismatch(boolean reserved, long retryDelayMicros) {
-        metrics.mismatches().increment();
-        return new Mismatch(entryWriter.takeTimestamp(), reserved, retryDelayMicros);
     }
 
     private static SequencerResponse refuseDroppedStage() {

@@ -63,7 +63,7 @@ class FoldQueueTest {
                 null,
                 null);
         for (int count = 0; count < commitCount; count++) {
-            queue.add(new PendingCommit(request, new CompletableFuture<>(), stepsBySequence.size()));
+            queue.add(new PendingCommit(request, new CompletableFuture<>(), stepsBySequence.size(), 0));
             stepsBySequence.add(steps);
         }
     }

@@ -2,6 +2,8 @@ package dev.tidemark.commit.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -16,6 +18,7 @@ class ReservationOrderTest {
     private static final long SLOW_TIMEOUT_MICROS = 1_200_000;
 
     private final SequencerFixture log = new SequencerFixture();
+    private final RangeLimiter limiter = new RangeLimiter();
     private long lastOwnerId;
 
     @Test
@@ -67,24 +70,26 @@ class ReservationOrderTest {
     @Test
     void waiterKeepsItsPositionForOneTableWhileItWaitsForAnother() {
         ReadSpec otherTable = ReadSpec.of(SequencerFixture.TABLE.id() + 1, KeyCondition.ALL);
-        PendingCommit bothReader = createCommit(
-                draftStaleRequest(FAST_TIMEOUT_MICROS).withReads(List.of(SequencerFixture.selectAll(), otherTable)));
-        PendingCommit firstReader = createCommit(draftStaleRequest(SLOW_TIMEOUT_MICROS));
-        PendingCommit otherReader =
-                createCommit(draftStaleRequest(SLOW_TIMEOUT_MICROS).withRead(otherTable));
-        Reservations reservations = new Reservations();
-        assertThat(reservations.tryGrant(firstReader, 0)).isZero();
-        assertThat(reservations.tryGrant(bothReader, 0)).isPositive();
-        assertThat(reservations.tryGrant(otherReader, 0)).isZero();
-        reservations.releaseReservation(firstReader.request(), 0);
+        CommitRequest bothReader = draftStaleRequest(FAST_TIMEOUT_MICROS)
+                .withReads(List.of(SequencerFixture.selectAll(), otherTable))
+                .buildRequest();
+        CommitRequest firstReader = draftStaleRequest(SLOW_TIMEOUT_MICROS).buildRequest();
+        CommitRequest otherReader =
+                draftStaleRequest(SLOW_TIMEOUT_MICROS).withRead(otherTable).buildRequest();
+        Reservation first = createReservation(firstReader, 0);
+        Reservation other = createReservation(otherReader, 0);
+        assertThat(limiter.tryAdmit(first, SLOW_TIMEOUT_MICROS, 0)).isZero();
+        assertThat(tryAdmit(bothReader, 0)).isPositive();
+        assertThat(limiter.tryAdmit(other, SLOW_TIMEOUT_MICROS, 0)).isZero();
+        limiter.recordEnd(first, 0);
 
         for (long nowMicros = 0; nowMicros <= 400_000; nowMicros += 50_000) {
-            assertThat(reservations.tryGrant(bothReader, nowMicros)).isPositive();
-            assertThat(reservations.tryGrant(firstReader, nowMicros)).isPositive();
+            assertThat(tryAdmit(bothReader, nowMicros)).isPositive();
+            assertThat(tryAdmit(firstReader, nowMicros)).isPositive();
         }
+        limiter.recordEnd(other, 400_000);
 
-        reservations.releaseReservation(otherReader.request(), 400_000);
-        assertThat(reservations.tryGrant(bothReader, 400_000)).isZero();
+        assertThat(tryAdmit(bothReader, 400_000)).isZero();
     }
 
     /** Returns a request that was refused a reservation because of another one, which has ended since. */
@@ -111,7 +116,18 @@ class ReservationOrderTest {
         return ((SequencerResponse.Mismatch) request.submit().getNow(null)).reserved();
     }
 
-    private static PendingCommit createCommit(RequestDraft request) {
-        return new PendingCommit(request.buildRequest(), new CompletableFuture<>(), 0);
+    private long tryAdmit(CommitRequest request, long nowMicros) {
+        return limiter.tryAdmit(
+                createReservation(request, nowMicros), request.reservation().timeoutMicros(), 0);
+    }
+
+    private static Reservation createReservation(CommitRequest request, long nowMicros) {
+        return new Reservation(
+                new ReservationId(
+                        ReservationId.Kind.READS, request.reservation().ownerId()),
+                request.arrivalTimestamp(),
+                new ReadScope(new PendingCommit(request, new CompletableFuture<>(), 0, nowMicros)),
+                nowMicros,
+                request.reservation().timeoutMicros());
     }
 }

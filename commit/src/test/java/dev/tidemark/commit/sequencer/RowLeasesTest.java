@@ -4,19 +4,23 @@ import static dev.tidemark.commit.sequencer.SequencerFixture.TABLE;
 import static dev.tidemark.commit.sequencer.SequencerFixture.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.protocol.ReservationId;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerRequest.LeaseRows;
-import dev.tidemark.commit.protocol.SequencerRequest.ReadLease;
+import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.SequencerResponse.Committed;
 import dev.tidemark.commit.protocol.SequencerResponse.Done;
 import dev.tidemark.commit.protocol.SequencerResponse.Mismatch;
-import dev.tidemark.commit.protocol.SequencerResponse.RowLeased;
 import dev.tidemark.commit.sequencer.SequencerFixture.RequestDraft;
 import dev.tidemark.core.KeyCodec;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RowLeasesTest {
+    private static final ReservationId LEASE_ID = new ReservationId(ReservationId.Kind.KEYS, 7);
+
     private final SequencerFixture log = new SequencerFixture();
 
     @Test
@@ -29,10 +33,16 @@ class RowLeasesTest {
         assertCommitted(log.draftInsert(2));
         assertCommitted(log.draftInsert(3).withReservation(7));
 
-        assertThat(readLease(7)).isOne();
+        CompletableFuture<SequencerResponse> timedOutWait = awaitLease();
+        log.advanceClock(ReservationTable.MAX_AWAIT_MICROS);
+        assertThat(((Done) timedOutWait.getNow(null)).value()).isOne();
+        CompletableFuture<SequencerResponse> wait = awaitLease();
+        leaseRows(7, 1, 3);
+        assertThat(wait).isNotDone();
 
         log.submit(new LeaseRows(7, 0, Map.of()));
-        assertThat(readLease(7)).isZero();
+        assertThat(((Done) wait.getNow(null)).value()).isZero();
+        assertThat(((Done) awaitLease().getNow(null)).value()).isZero();
         assertCommitted(log.draftInsert(1));
     }
 
@@ -77,8 +87,8 @@ class RowLeasesTest {
         assertCommitted(log.draftInsert(0).withStage(log.openStage(), 0).withReservation(7));
     }
 
-    private long readLease(long ownerId) {
-        return ((Done) log.submit(new ReadLease(ownerId)).join()).value();
+    private CompletableFuture<SequencerResponse> awaitLease() {
+        return log.submit(new SequencerRequest.AwaitReservation(LEASE_ID, 0));
     }
 
     private void leaseRows(long ownerId, long... rowIds) {
@@ -95,6 +105,6 @@ class RowLeasesTest {
     }
 
     private static void assertDelayed(RequestDraft request) {
-        assertThat(request.submit().getNow(null)).isEqualTo(new RowLeased(7));
+        assertThat(request.submit().getNow(null)).isEqualTo(new SequencerResponse.Deferred(LEASE_ID));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.change.CarriedRead;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.TableChanges;
@@ -154,6 +155,7 @@ final class SequencerFixture implements SequencerClock {
         private Long arrivalTimestamp;
         private final long rowId;
         private List<ReadSpec> reads = List.of();
+        private CarriedReads carriedReads = CarriedReads.EMPTY;
         private TransactionId id = new TransactionId.Session("session", ++transactionCount);
         private long catalogVersion = 1;
         private int followerCount;
@@ -173,6 +175,13 @@ final class SequencerFixture implements SequencerClock {
 
         RequestDraft withReads(List<ReadSpec> specs) {
             reads = specs;
+            return this;
+        }
+
+        /** Makes it the request of a small transaction, which has found no rows. */
+        RequestDraft withCarriedRead(ReadSpec spec) {
+            carriedReads = CarriedReads.encode(
+                    List.of(new CarriedRead(spec, List.of())), getState().catalog());
             return this;
         }
 
@@ -256,7 +265,7 @@ final class SequencerFixture implements SequencerClock {
                     readTimestamp,
                     catalogVersion,
                     arrivalTimestamp == null ? readTimestamp : arrivalTimestamp,
-                    new CommitRequest.Reads(CommitRequest.Folding.NONE, CarriedReads.EMPTY, reads, List.of()),
+                    new CommitRequest.Reads(CommitRequest.Folding.NONE, carriedReads, reads, List.of()),
                     List.of(new CommitRequest.StatementRequest(
                             null,
                             EncodedEffect.encode(new Effect(changes, new StatementOutput(1, List.of(), false, 0))),

@@ -367,7 +367,7 @@ class SequencerTest {
     void youngerStageWaitsUntilTheOlderOneCommits() {
         long olderStageId = enqueueStage();
         long youngerStageId = log.openStage();
-        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), SequencerResponse.Deferred.class);
         assertResponse(log.draftInsert(2), Committed.class);
         assertResponse(log.draftInsert(0).withRead(selectAll()).withStage(olderStageId, 0), Committed.class);
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
@@ -377,10 +377,10 @@ class SequencerTest {
     void stageStaysQueuedWhileItGrows() {
         long olderStageId = enqueueStage();
         long youngerStageId = log.openStage();
-        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(CommitScheduler.STAGE_IDLE_TIMEOUT_MICROS - 1);
         appendChunk(olderStageId, 0);
-        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
-        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Mismatch.class);
+        log.advanceClock(CommitScheduler.STAGE_IDLE_TIMEOUT_MICROS - 1);
+        assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), SequencerResponse.Deferred.class);
         log.advanceClock(1);
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
     }
@@ -394,9 +394,9 @@ class SequencerTest {
         assertThat(claimRows(stageIds.get(3), 1)).isEqualTo(stageIds.subList(0, 2));
 
         log.submit(new SequencerRequest.Propose(new ControlRecord.StageDropped(stageIds.get(0))));
-        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(CommitScheduler.STAGE_IDLE_TIMEOUT_MICROS - 1);
         appendChunk(stageIds.get(1), 0);
-        log.advanceClock(StageCommitQueue.IDLE_TIMEOUT_MICROS);
+        log.advanceClock(CommitScheduler.STAGE_IDLE_TIMEOUT_MICROS - 1);
         assertThat(claimRows(stageIds.get(3), 1)).containsExactly(stageIds.get(1));
         log.advanceClock(1);
         assertThat(claimRows(stageIds.get(3), 1)).isEmpty();
@@ -409,7 +409,7 @@ class SequencerTest {
         claimRows(youngerStageId, 1);
         assertResponse(log.draftInsert(0).withStage(youngerStageId, 0), Committed.class);
         assertThat(claimRows(olderStageId, 1)).containsExactly(youngerStageId);
-        assertThat(log.submit(new SequencerRequest.ClaimRows(olderStageId, 1, Long.MAX_VALUE, null))
+        assertThat(log.submit(new SequencerRequest.ClaimRows(olderStageId, 1, log.getTimestamp(), Bytes.EMPTY))
                         .join())
                 .isEqualTo(new SequencerResponse.OlderClaims(List.of()));
     }

@@ -8,6 +8,7 @@ import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
@@ -206,7 +207,7 @@ final class CommitRound {
                 }
                 case SequencerResponse.Mismatch mismatch ->
                     catchUp(mismatch, services.platform().getNanos() - sendNanos);
-                case SequencerResponse.RowLeased(long ownerId) -> awaitLease(ownerId);
+                case SequencerResponse.Deferred(ReservationId reservationId) -> awaitReservation(reservationId);
                 case SequencerResponse.LockUnavailable _ -> awaitLocks();
                 case SequencerResponse.CatalogMismatch _ -> {
                     reservations.recordCatalogMismatch();
@@ -299,12 +300,13 @@ final class CommitRound {
                 && workspace.findFanOut() != null;
     }
 
-    private void awaitLease(long ownerId) {
+    /** It waits for about a second at most, so the next attempt renews the reservations of a stage and stays close to the end of the log. */
+    private void awaitReservation(ReservationId reservationId) {
         holdsReservation = false;
         lease.releaseRows();
         Consumer<Runnable> runner =
                 Objects.requireNonNullElse(state.getOptions().leaseWaitRunner(), Runnable::run);
-        runner.accept(() -> services.leases().awaitRelease(ownerId, state.getCancellation()));
+        runner.accept(() -> services.sequencer().awaitReservation(reservationId, 0, state.getCancellation()));
         state.setPhase(Progress.Phase.CATCHING_UP);
         catchUpToLatestSnapshot();
     }

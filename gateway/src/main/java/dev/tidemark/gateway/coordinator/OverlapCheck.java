@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteFootprint;
+import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -22,8 +24,6 @@ import java.util.stream.Collectors;
  */
 final class OverlapCheck {
     private static final int MAX_UPDATE_COUNT = 32;
-    private static final long POLL_NANOS_PER_BLOCKER = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** If no older write ends for this long, the statement runs beside them, so that none acts as a lock. */
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -38,13 +38,11 @@ final class OverlapCheck {
     /** Ends an evaluation that should wait. Its stage is open and empty, and whoever catches it must use or drop that stage. */
     static final class OverlapException extends RuntimeException {
         private final long stageId;
-        private final int tableId;
         private final transient Set<Long> blockerIds;
 
-        private OverlapException(long stageId, int tableId, Set<Long> blockerIds) {
+        private OverlapException(long stageId, Set<Long> blockerIds) {
             super(null, null, false, false);
             this.stageId = stageId;
-            this.tableId = tableId;
             this.blockerIds = blockerIds;
         }
 
@@ -94,11 +92,11 @@ final class OverlapCheck {
                         new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
                         cancellation)
                 .stream()
-                .filter(claim -> footprint.overlaps(WriteFootprint.decode(Objects.requireNonNull(claim.description()))))
+                .filter(claim -> footprint.overlaps(WriteFootprint.decode(claim.description())))
                 .map(SequencerRequest.ClaimRows::stageId)
                 .collect(Collectors.toSet());
         if (!blockerIds.isEmpty()) {
-            throw new OverlapException(stageId, tableId, blockerIds);
+            throw new OverlapException(stageId, blockerIds);
         }
     }
 
@@ -106,19 +104,14 @@ final class OverlapCheck {
     static void awaitOlderWrites(Services services, OverlapException overlap, Cancellation cancellation) {
         Platform platform = services.platform();
         long progressNanos = platform.getNanos();
-        long blockerCount = overlap.blockerIds.size();
-        while (blockerCount > 0 && platform.getNanos() - progressNanos < MAX_WAIT_NANOS) {
-            platform.sleep(
-                    Math.min(MAX_POLL_NANOS, blockerCount * blockerCount * POLL_NANOS_PER_BLOCKER), cancellation);
-            long remainingCount = requestOlderClaims(
-                            services,
-                            new SequencerRequest.ClaimRows(overlap.stageId, overlap.tableId, Long.MAX_VALUE, null),
-                            cancellation)
-                    .stream()
-                    .filter(claim -> overlap.blockerIds.contains(claim.stageId()))
-                    .count();
-            progressNanos = remainingCount < blockerCount ? platform.getNanos() : progressNanos;
-            blockerCount = remainingCount;
+        for (long blockerId : new TreeSet<>(overlap.blockerIds)) {
+            ReservationId claim = new ReservationId(ReservationId.Kind.CLAIM, blockerId);
+            while (services.sequencer().awaitReservation(claim, overlap.stageId, cancellation)) {
+                if (platform.getNanos() - progressNanos >= MAX_WAIT_NANOS) {
+                    return;
+                }
+            }
+            progressNanos = platform.getNanos();
         }
     }
 

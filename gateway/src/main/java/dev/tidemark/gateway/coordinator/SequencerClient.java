@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -49,6 +50,17 @@ final class SequencerClient {
                 }
                 retries.waitBeforeRetry(e);
             }
+        }
+    }
+
+    /** Waits for about a second at most, and returns whether {@code reservation} is still held. A new leader knows none, so no response counts as no. */
+    boolean awaitReservation(ReservationId reservation, long ownStageId, Cancellation cancellation) {
+        try {
+            return cancellation.await(startCall(new SequencerRequest.AwaitReservation(reservation, ownStageId)))
+                            instanceof SequencerResponse.Done done
+                    && done.value() != 0;
+        } catch (TransportException _) {
+            return false;
         }
     }
 

@@ -28,7 +28,7 @@ record Services(
         SnapshotDelay snapshotDelay,
         StagingThrottle throttle,
         SequencerClient sequencer,
-        LeaseWatcher leases,
+
         LockLeaseRenewer lockLeases,
         ReplicaChooser chooser,
         SequenceClient sequences,
@@ -61,7 +61,6 @@ record Services(
                 new SnapshotDelay(),
                 new StagingThrottle(),
                 sequencer,
-                new LeaseWatcher(sequencer, platform, shutdown),
                 new LockLeaseRenewer(sequencer, platform, shutdown),
                 new ReplicaChooser(nodeId, platform),
                 new SequenceClient(leader, platform),

@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
@@ -410,22 +409,10 @@ class CommitScenarioTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {3, 30})
-    void slowWritesThatReadTheNewestRowLeaveMostTimeToInserts(long workerDelayMillis) {
-        checkReservationsOfTheNewestRow(workerDelayMillis);
-    }
-
-    /** The known issue K111. */
-    @Test
-    void fastWritesThatReadTheNewestRowAreExpectedToExceedTheLimit() {
-        assertThatThrownBy(() -> checkReservationsOfTheNewestRow(1))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("to be between");
-    }
-
     /** The sequencer never folds {@code format}, so every execution needs a reservation, which covers every insert. */
-    private void checkReservationsOfTheNewestRow(long workerDelayMillis) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 30})
+    void writesThatReadTheNewestRowLeaveMostTimeToInserts(long workerDelayMillis) {
         runToCompletion(() -> client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n"));
         cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(workerDelayMillis));
         int insertCount = 500;

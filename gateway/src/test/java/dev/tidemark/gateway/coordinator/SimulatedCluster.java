@@ -61,6 +61,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private AppliedState applied;
     private Sequencer sequencer;
     private final SimulatedSequences sequences;
+    private ReservationInvariant reservationInvariant;
     private double faultProbability;
     private long workerDelayNanos;
     private final Set<Bytes> leasedKeys = new HashSet<>();
@@ -86,6 +87,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2))))));
         sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
         sequences = new SimulatedSequences(platform, this::submit, this);
+        reservationInvariant = new ReservationInvariant(platform, store);
         tick();
     }
 
@@ -271,6 +273,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         }
         if (request instanceof CommitRequest commit) {
             commitListener.accept(commit);
+            reservationInvariant.observeRequest(commit, sequencer.getLastTimestamp(), recipient);
         }
         if (request instanceof SequencerRequest.LeaseRows lease) {
             lease.keysByTableId().values().forEach(leasedKeys::addAll);
@@ -328,6 +331,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
         applied = AppliedState.decode(applied.encode());
         sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        reservationInvariant = new ReservationInvariant(platform, store);
     }
 
     private void commit(LogEntry entry) {

@@ -47,7 +47,6 @@ final class SimulatedGateway {
                 own.snapshotDelay(),
                 own.throttle(),
                 own.sequencer(),
-                own.leases(),
                 own.lockLeases(),
                 own.chooser(),
                 shared.sequences(),
