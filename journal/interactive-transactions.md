@@ -59,6 +59,8 @@ The simulation requires a changed result for each 40001, but its model has neith
 
 ## FOR UPDATE
 
+This is the design up to 0.4.0. [Row locks](row-locks.md) have replaced it, and keep its history for a lost lease.
+
 | Where a lock is recorded | Verdict |
 |---|---|
 | A write that leaves the row as it is | Rejected unbuilt: every catch-up consolidates it away |

@@ -180,8 +180,9 @@ final class ReservationTable {
 
     /** Returns the highest rank among the reservations of {@code request}. A stage has that of its id even before it has one. */
     private Reservation.@Nullable Rank findRank(CommitRequest request) {
-        Stream<Reservation.Rank> stageRank = Stream.ofNullable(request.stage())
-                .map(stage -> new Reservation.Rank(true, stage.stageId(), stage.stageId()));
+        Stream<Reservation.Rank> stageRank = request.stage() instanceof CommitRequest.StageCommit stage
+                ? Stream.of(new Reservation.Rank(true, stage.stageId(), stage.stageId()))
+                : Stream.empty();
         Stream<Reservation.Rank> heldRanks = DEFERRING_KINDS.stream()
                 .map(kind -> findOwnReservation(kind, request))
                 .filter(Objects::nonNull)

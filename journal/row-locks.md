@@ -1,0 +1,64 @@
+# Row locks
+
+**Problem.** Up to 0.4.0, `SKIP LOCKED` and `NOWAIT` were accepted and ignored, and a locking clause only made the second COMMIT fail. A tester, a model, ran a queue of 16
+workers: each job was executed 15 times, at 14 jobs/s. PostgreSQL executed each once, at 286.
+
+## Where locks live
+
+| Option | Verdict |
+|---|---|
+| In the log | Rejected unbuilt. It survives a change of leader, but every replica would keep a table that changes twice per job, and still needs leases for dead gateways |
+| Leases in the sequencer's memory (chosen) | The sequencer already knows whether a row has changed since a snapshot, and releases a lock in the step that orders its commit |
+
+A new leader has no locks, so the history of committed locks stays as the guarantee. Checking it at every commit, as 0.4.0 did, would abort every transaction that has waited
+for a lock. It is now checked only after a lost lease, from the first grant on, and such a commit also yields to a current holder. An intact lease therefore needs no check.
+
+A lock is a 64-bit hash. With the 32 bits of the tail, two transactions of 100,000 rows each would collide twice on average, and wait for a row that nobody has locked.
+
+## SKIP LOCKED
+
+| Option | Verdict |
+|---|---|
+| Lock the first row; if that fails, exclude it and read again | Rejected unbuilt: all workers race for one row, so the queue yields one job per round trip |
+| Send spare candidates, and let the sequencer take the first free ones (chosen) | One request per claim. The spare count starts at 32 and grows fourfold |
+
+The skipped lock ids become a hidden parameter of the query, in a filter below its LIMIT. Validation, folding and the workers needed no change.
+
+The head of a busy queue is deleted between every snapshot and its lock request. Moving the snapshot for that would repeat most claims, so a row whose *locker* has committed since a
+snapshot of the same statement counts as skipped: it was locked during the statement. A row that a plain writer has changed is never skipped.
+
+## Statements that are evaluated at their commit
+
+An autocommit claim must not take a locked row, and must stay foldable. Taking real locks for it was rejected: each holder would send the next claim down the slow path, for as long
+as the load lasts. The request names only its tables. If one has a lock, the gateway lists the exact rows, the sequencer stops folding that request, and it waits only for a row that is locked.
+
+## What is refused
+
+0.4.0 locked whole tables for a clause whose rows it could not trace. PostgreSQL refuses most of those forms, and so does this release. Correlated subqueries are traced through the
+decorrelated plan, except below an aggregate or an anti join, where their rows are not yet restricted to the outer query.
+
+A deadlock gives 40001 and not 40P01, because programs written for 0.4.0 retry only that.
+
+## Measurements
+
+16 psycopg processes run BEGIN, the claim, the job, a DELETE or UPDATE, and COMMIT. They share four cores of a loaded machine with three nodes, or with PostgreSQL 18 without a replica.
+Runs alternate. Every job was executed once, and no transaction got 40001.
+
+| Job | Claim | Tidemark, jobs/s | PostgreSQL | Steal |
+|---|---|---|---|---|
+| 50 ms | `ORDER BY id`, DELETE | 254, 266, 227 | 301, 305, 293 | 0.1, 0.3 and 3 to 5% |
+| 50 ms | By an unindexed priority, UPDATE | 250 | 303 | 0% |
+| None | `ORDER BY id`, DELETE | 194 (cold), 418, 503, 516, 656, 667 | 4,639 to 6,257 | Up to 1% |
+| None | By an index on the state, UPDATE | 518 | 2,914 | 0.6% |
+| None | Plain `FOR UPDATE`, DELETE | 160 | 1,148 | 0.1% |
+
+Without a job, the four cores are the limit. In one session, a transaction of a read by key and a DELETE took 1.9 ms and 2.6 ms of the three nodes' CPU; with `FOR UPDATE` 3.0 and 4.3 ms; and as a claim
+4.9 and 7.0 ms, because it reads the first rows of every partition twice.
+
+**Not built.** A grant is answered after the next log entry commits, which is the added millisecond. It could be answered at once if no row has changed, but its timestamp would then be one that a
+new leader may reuse, and the check of a lost lease depends on it. The query could also take its rows from the read of the candidates.
+
+## The history checker
+
+It judged overlap by snapshots, which a waiter now legitimately violates. It uses the clients' clocks instead: a row was received before an earlier locker sent its COMMIT. `SKIP LOCKED` is replayed without
+the rows that another transaction may have locked during the query, and only such a row excuses a 55P03.
