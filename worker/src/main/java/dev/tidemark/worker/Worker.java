@@ -38,6 +38,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -156,8 +157,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 .flatMap(supervisor -> Stream.ofNullable(supervisor.findServingReplica()))
                 .mapToLong(PartitionReplica::getAppliedTimestamp)
                 .reduce(Long.MAX_VALUE, Math::min);
-        boolean isExhausted = supervisors.values().stream().anyMatch(ReplicaSupervisor::isOutOfSpace);
-        return SpaceMeter.measureReplicas(listOpenReplicas(), context.pools(), timestamp, isExhausted);
+        Set<Integer> exhaustedPartitions = Set.copyOf(
+                Maps.filterValues(supervisors, ReplicaSupervisor::isOutOfSpace).keySet());
+        return SpaceMeter.measureReplicas(listOpenReplicas(), context.pools(), timestamp, exhaustedPartitions);
     }
 
     /** Adapts checkpoints and merges to the room that this worker has with its {@code usage}, and that the cluster has by its {@code limits}. */

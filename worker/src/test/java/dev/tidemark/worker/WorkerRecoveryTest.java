@@ -102,6 +102,50 @@ class WorkerRecoveryTest {
     }
 
     @Test
+    void replicaThatFillsItsDiskClosesAndResumesFromItsCheckpoint() {
+        getVolume(2).setFreeBytes(0);
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, 30 * ROW_COUNT, 1));
+        log.appendEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        waitUntil(() -> workers.get(2).measureUsage().exhaustedPartitions().size() == PARTITION_COUNT);
+        assertItems(1, 30 * ROW_COUNT);
+
+        getVolume(2).setFreeBytes(TestVolume.UNLIMITED_BYTES);
+
+        assertItems(2, 30 * ROW_COUNT);
+        waitUntil(() -> workers.get(2).measureUsage().exhaustedPartitions().isEmpty());
+    }
+
+    @Test
+    void copyWaitsUntilItFits() {
+        checkpointAndTruncate();
+        assignPartitions(1, 2, 3);
+        getVolume(3).setFreeBytes(0);
+        startWorker(3);
+        waitUntil(() -> workers.get(3).measureUsage().exhaustedPartitions().size() == PARTITION_COUNT);
+        assertThat(workers.get(3).getPartitionStatuses()).allMatch(status -> status.copiedBytes() == 0);
+
+        getVolume(3).setFreeBytes(TestVolume.UNLIMITED_BYTES);
+
+        assertItems(3, ROW_COUNT);
+    }
+
+    @Test
+    void copyReplacesAnObsoleteCheckpointThatItDoesNotFitBeside() {
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT, 30 * ROW_COUNT));
+        log.appendEntry();
+        assertItems(2, 30 * ROW_COUNT);
+        stopWorker(2);
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(ROW_COUNT, 30 * ROW_COUNT));
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+        checkpointAndTruncate();
+        getVolume(2).setFreeBytes(0);
+
+        startWorker(2);
+
+        assertItems(2, ROW_COUNT);
+    }
+
+    @Test
     void newWorkerCopiesCheckpointWithOpenStage() {
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, 2 * ROW_COUNT, 1));
         log.appendEntry();

@@ -50,6 +50,7 @@ public final class ClusterController {
     private final ControlledLog log;
     private final SequencerClock clock;
     private final Retention retention;
+    private final CapacityFilter capacities;
     private final PausedGateways pausedGateways;
     private final StallDetector stalls;
     private final AssignmentVersions assignments = new AssignmentVersions();
@@ -84,6 +85,7 @@ public final class ClusterController {
         this.log = log;
         this.clock = clock;
         this.retention = new Retention(options);
+        this.capacities = new CapacityFilter(options.replicationFactor());
         this.pausedGateways = new PausedGateways(log);
         this.stalls = new StallDetector(options.workerDownTimeout());
     }
@@ -217,6 +219,9 @@ public final class ClusterController {
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {
             lastRetentionMillis = nowMillis;
+            if (available) {
+                capacities.updateExclusions(Placement.collectEligibleWorkers(registered, health), registered, disks);
+            }
             dropAbandonedStages(state, nowMillis);
             if (available && health.hasLiveGateway()) {
                 advanceRetention(state.servedMillis() + elapsedMillis, health, disks.computeMinSince(), nowMillis);
@@ -297,7 +302,8 @@ public final class ClusterController {
     }
 
     private Placement createPlacement(Topology topology, NodeHealth health) {
-        Map<Integer, String> workers = Placement.collectEligibleWorkers(topology, health);
+        Map<Integer, String> workers =
+                capacities.removeExcludedWorkers(Placement.collectEligibleWorkers(topology, health));
         if (plan == null || !plan.zonesByWorker().equals(workers)) {
             plan = PlacementPlan.create(workers, options.replicationFactor(), topology.replicas());
         }

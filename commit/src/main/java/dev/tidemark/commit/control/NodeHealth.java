@@ -83,6 +83,12 @@ record NodeHealth(
                 report -> report.heartbeat().disks());
     }
 
+    boolean isOutOfSpace(int nodeId, int partition) {
+        return reports.get(nodeId) instanceof NodeReport report
+                && report.heartbeat().disks().worker() instanceof DiskReport.WorkerStatus status
+                && status.usage().exhaustedPartitions().contains(partition);
+    }
+
     boolean hasLiveGateway() {
         return reports.values().stream()
                 .anyMatch(report -> report.isLive() && report.heartbeat().gateway() != null);

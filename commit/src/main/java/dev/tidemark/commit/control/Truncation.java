@@ -13,12 +13,12 @@ final class Truncation {
      * Returns the last timestamp that no replica needs from the log.
      *
      * <p>Every partition must have it in the checkpoints that {@code required} describes, or in all if it has fewer replicas. A
-     * replica that is not down holds the log too, because replay is cheaper than a copy.
+     * replica that is neither down nor out of disk space holds the log too, because replay is cheaper than a copy.
      */
     static long computeTimestamp(Topology topology, NodeHealth health, Redundancy required) {
         return IntStream.range(0, topology.getPartitionCount())
                 .mapToLong(partition -> topology.replicas().get(partition).stream()
-                        .filter(nodeId -> !health.isDown(nodeId))
+                        .filter(nodeId -> !health.isDown(nodeId) && !health.isOutOfSpace(nodeId, partition))
                         .mapToLong(nodeId -> health.getReplayTimestamp(nodeId, partition))
                         .reduce(computeRedundantTimestamp(topology, health, required, partition), Math::min))
                 .min()

@@ -25,6 +25,11 @@ public final class DiskPolicy {
     private final Group<SharedVolume> logVolumes;
     private final List<Group<Integer>> partitionHosts = new ArrayList<>();
 
+    // The components of WorkerUsage for one replica, on the worker whose replicas are the largest.
+    private long partitionBytes;
+    private long partitionTableBytes;
+    private long mergeBytes;
+
     /** The members that have reported, of a group of replicas that needs {@code quorumSize}. */
     private record Group<T>(List<T> members, int quorumSize) {
         /** Returns the member with the lowest {@code value} in the quorum with the highest ones. */
@@ -53,8 +58,9 @@ public final class DiskPolicy {
                 SharedVolume volume = volumesById.computeIfAbsent(
                         status.volume().id(),
                         _ -> new SharedVolume(nodeId, status.volume().totalBytes()));
-                volume.addWorker(
-                        status, (double) topology.listPartitions(nodeId).size() / topology.getPartitionCount());
+                int partitionCount = topology.listPartitions(nodeId).size();
+                volume.addWorker(status, (double) partitionCount / topology.getPartitionCount());
+                recordPartitionSize(status.usage());
                 workerVolumesByNodeId.put(nodeId, volume);
                 usagesByNodeId.put(nodeId, status.usage());
             }
@@ -98,6 +104,19 @@ public final class DiskPolicy {
                 .flatMap(hosts -> hosts.findLimiting(nodeId -> -minSince.applyAsLong(nodeId)).stream())
                 .mapToLong(minSince)
                 .reduce(0, Math::max);
+    }
+
+    /** Returns whether the worker could host {@code partitionCount} partitions and still have room. One that has not reported could. */
+    public boolean hasCapacity(int nodeId, double partitionCount) {
+        return !(workerVolumesByNodeId.get(nodeId) instanceof SharedVolume volume)
+                || volume.hasCapacity((long) (partitionCount * partitionBytes), mergeBytes, (long)
+                        (partitionCount * partitionTableBytes));
+    }
+
+    private void recordPartitionSize(WorkerUsage usage) {
+        partitionBytes = Math.max(partitionBytes, usage.storedBytes() / Math.max(1, usage.replicaCount()));
+        partitionTableBytes = Math.max(partitionTableBytes, usage.tableBytes() / Math.max(1, usage.replicaCount()));
+        mergeBytes = Math.max(mergeBytes, usage.mergeBytes());
     }
 
     private long computeLimit(ToLongFunction<SharedVolume> limit) {

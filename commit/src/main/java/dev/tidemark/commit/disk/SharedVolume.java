@@ -19,6 +19,7 @@ final class SharedVolume {
     private long unwrittenBytes;
     private long mergeBytes;
     private long tableBytes;
+    private long storedBytes;
     private long historyBytes;
     private long releasedBytes;
     private int logCount;
@@ -42,6 +43,7 @@ final class SharedVolume {
         unwrittenBytes += status.usage().unwrittenBytes();
         mergeBytes += status.usage().mergeBytes();
         tableBytes += status.usage().tableBytes();
+        storedBytes += status.usage().storedBytes();
         releasedBytes += status.usage().releasedBytes();
         historyBytes += status.usage().history().getByteCount();
         partitionShare += workerPartitionShare;
@@ -89,9 +91,10 @@ final class SharedVolume {
                 / workerCount;
     }
 
-    /** Returns the room for growth of each worker. */
-    long getWorkerRoom() {
-        return computeRoom(getGrowthWatermark()) / workerCount;
+    /** Returns whether the volume would be above the watermark of growth if each of its workers had this data in place of its own. */
+    boolean hasCapacity(long workerStoredBytes, long workerMergeBytes, long workerTableBytes) {
+        return freeBytes + storedBytes + historyBytes + releasedBytes - workerCount * workerStoredBytes
+                >= watermarks.getGrowthBytes(workerCount * workerMergeBytes, workerCount * workerTableBytes);
     }
 
     String describeSpace() {

@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
@@ -59,6 +60,7 @@ final class SequencerFixture implements SequencerClock {
                     new Catalog(1, TABLE.id() + 1, Map.of(TABLE.id(), TABLE), Map.of(), Map.of(), Map.of())));
     private Sequencer sequencer = createSequencer();
     private long nowMicros;
+    private long wallMicros = 1;
     private long transactionCount;
 
     static ReadSpec selectKey(long id) {
@@ -71,7 +73,7 @@ final class SequencerFixture implements SequencerClock {
 
     @Override
     public long getWallMicros() {
-        return 1;
+        return wallMicros;
     }
 
     @Override
@@ -102,6 +104,16 @@ final class SequencerFixture implements SequencerClock {
         nowMicros += micros;
         sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
         commitEntries();
+    }
+
+    /** Also advances the timestamps. */
+    void advanceBothClocks(long micros) {
+        wallMicros += micros;
+        advanceClock(micros);
+    }
+
+    void updateDiskLimits(DiskLimits limits) {
+        sequencer.updateDiskLimits(limits);
     }
 
     /** Makes the following folds wait for {@link #advanceClock}. */
@@ -153,7 +165,7 @@ final class SequencerFixture implements SequencerClock {
     final class RequestDraft {
         private long readTimestamp = getTimestamp();
         private Long arrivalTimestamp;
-        private final long rowId;
+        private RowChange change;
         private List<ReadSpec> reads = List.of();
         private CarriedReads carriedReads = CarriedReads.EMPTY;
         private TransactionId id = new TransactionId.Session("session", ++transactionCount);
@@ -166,7 +178,12 @@ final class SequencerFixture implements SequencerClock {
         private Catalog newCatalog;
 
         private RequestDraft(long rowId) {
-            this.rowId = rowId;
+            change = new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L));
+        }
+
+        RequestDraft withRows(Row oldRow, Row newRow) {
+            change = new RowChange(change.key(), oldRow, newRow);
+            return this;
         }
 
         RequestDraft withRead(ReadSpec spec) {
@@ -257,10 +274,7 @@ final class SequencerFixture implements SequencerClock {
         CommitRequest buildRequest() {
             List<TableChanges> changes = stage != null || !hasChanges
                     ? List.of()
-                    : List.of(new TableChanges(
-                            TABLE.id(),
-                            false,
-                            List.of(new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L)))));
+                    : List.of(new TableChanges(TABLE.id(), false, List.of(change)));
             return new CommitRequest(
                     readTimestamp,
                     catalogVersion,

@@ -78,7 +78,7 @@ final class DiskMonitor implements AutoCloseable {
     /** Returns what a lack of space prevents, or an empty string. */
     String describeShortage() {
         if (report.worker() instanceof DiskReport.WorkerStatus status
-                && status.usage().isExhausted()) {
+                && !status.usage().exhaustedPartitions().isEmpty()) {
             return "its disk is too full for some of its partitions";
         }
         return limits.refusesGrowth() ? "disks are full, so writes that add data are refused" : "";
@@ -144,8 +144,10 @@ final class DiskMonitor implements AutoCloseable {
                             () -> getUsage().history().getByteCount())
                     .description("The disk space that only past timestamps need")
                     .register(registry);
-            Gauge.builder("tidemark.worker.out.of.space", () -> getUsage().isExhausted() ? 1 : 0)
-                    .description("1 while a replica of this worker does not serve for lack of disk space, otherwise 0")
+            Gauge.builder(
+                            "tidemark.worker.partitions.out.of.space",
+                            () -> getUsage().exhaustedPartitions().size())
+                    .description("The replicas of this worker that do not serve for lack of disk space")
                     .register(registry);
         }
     }

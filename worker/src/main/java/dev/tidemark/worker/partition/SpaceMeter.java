@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -24,13 +25,14 @@ public final class SpaceMeter {
 
     private SpaceMeter() {}
 
-    /** See {@link WorkerUsage} for {@code timestamp} and {@code isExhausted}. */
+    /** See {@link WorkerUsage} for {@code timestamp} and {@code exhaustedPartitions}. */
     public static WorkerUsage measureReplicas(
-            List<PartitionReplica> replicas, BackgroundPools pools, long timestamp, boolean isExhausted) {
+            List<PartitionReplica> replicas, BackgroundPools pools, long timestamp, Set<Integer> exhaustedPartitions) {
         SpaceMeter meter = new SpaceMeter();
         replicas.forEach(replica -> replica.measureSpace(meter));
         return new WorkerUsage(
                 timestamp,
+                replicas.size(),
                 meter.unwrittenBytes + pools.getUnwrittenChunkBytes(),
                 replicas.stream()
                         .mapToLong(replica -> replica.getDirectory().getReleasedBytes())
@@ -41,7 +43,7 @@ public final class SpaceMeter {
                 meter.maxKeyspaceBytes,
                 meter.byteCountsByTableId.isEmpty() ? 0 : Collections.max(meter.byteCountsByTableId.values()),
                 HistoryUsage.summarize(meter.historyBytesByTimestamp),
-                isExhausted);
+                exhaustedPartitions);
     }
 
     void addTable(StoredTable table) {

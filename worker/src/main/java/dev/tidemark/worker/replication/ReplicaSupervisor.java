@@ -126,7 +126,7 @@ public final class ReplicaSupervisor {
                 replica.listStaleCommits());
     }
 
-    /** Returns whether the replica has run out of disk space, and has not served with a later checkpoint since. */
+    /** Returns whether the replica has run out of disk space, and has neither served with a later checkpoint nor started a copy since. */
     public boolean isOutOfSpace() {
         return hasRunOutOfSpace
                 && !(findServingReplica() instanceof PartitionReplica replica
@@ -254,7 +254,13 @@ public final class ReplicaSupervisor {
         context.follower().removeReplica(replica);
     }
 
-    /** The local checkpoint stays until its replacement is complete. */
+    /** The checkpoint fits, so the log must now be retained for it. */
+    private void recordCopyStart(long timestamp) {
+        phase = new Phase(PartitionStatus.State.COPYING, null, timestamp);
+        hasRunOutOfSpace = false;
+    }
+
+    /** The local checkpoint stays until its replacement is complete, if both fit. */
     private boolean copyCheckpoint(long afterTimestamp) throws IOException {
         var download = new CheckpointDownload(
                 context.transport(),
@@ -267,10 +273,7 @@ public final class ReplicaSupervisor {
         List<NodeAddress> peers = new ArrayList<>(context.peerLookup().apply(partition));
         Collections.shuffle(peers);
         for (NodeAddress peer : peers) {
-            if (download.tryCopy(
-                    peer,
-                    afterTimestamp,
-                    timestamp -> phase = new Phase(PartitionStatus.State.COPYING, null, timestamp))) {
+            if (download.tryCopy(peer, afterTimestamp, this::recordCopyStart)) {
                 Directories.replaceDirectory(incomingDirectory, directory);
                 LOGGER.info("partition {} was copied from {}", partition, peer);
                 return true;
