@@ -40,6 +40,10 @@ public enum FaultKind {
     SLOW_NODE,
     /** Each fsync of one node fails with EIO or ENOSPC. */
     FAILED_DISK,
+    /** The disk of one node reports no free space. In half of the cases its files cannot grow either. */
+    FULL_DISK,
+    /** The disks of all nodes fall below one of the watermarks, so that writes are refused. */
+    FULL_CLUSTER,
     /** One node's wall clock jumps forward or backward by up to 10 minutes, and later back. */
     CLOCK_JUMP,
     /** A node with the worker and log roles is added, and then drained. */
@@ -72,7 +76,7 @@ public enum FaultKind {
 
     static final Set<FaultKind> NETWORK_KINDS =
             Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION);
-    static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, CLOCK_JUMP);
+    static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, FULL_DISK, FULL_CLUSTER, CLOCK_JUMP);
 
     /** The kinds after which a target may be down. After any other kind, a stopped target has crashed. */
     static final Set<FaultKind> STOPPING_KINDS = Set.of(
@@ -84,7 +88,7 @@ public enum FaultKind {
             EMPTY_DISK,
             OLD_DISK,
             CORRUPT_DISK,
-            FAILED_DISK,
+            FAILED_DISK, FULL_DISK,
             LONG_LOG_OUTAGE,
             LONG_WORKER_OUTAGE,
             KILL_ZONE,
@@ -101,7 +105,7 @@ public enum FaultKind {
             Set.of(PAUSE),
             Set.of(EMPTY_DISK),
             Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION),
-            SYSCALL_KINDS);
+            Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, CLOCK_JUMP));
 
     String getLabel() {
         return name().toLowerCase(Locale.ROOT);

@@ -80,7 +80,7 @@ public final class FaultRunner {
         List<ReportedNode> targets = selectTargets(kind);
         List<String> targetIds = getIds(targets);
         boolean hitsLeader = kind != FaultKind.KILL_ALL
-                && kind != FaultKind.MEMBERSHIP
+                && kind != FaultKind.FULL_CLUSTER && kind != FaultKind.MEMBERSHIP
                 && targets.getFirst().logLeader();
         stalls.takeWindowStallMillis();
         FaultyCluster.Repair repair = injectFault(kind, targets);
@@ -209,7 +209,7 @@ public final class FaultRunner {
     private List<ReportedNode> selectTargets(FaultKind kind) {
         List<ReportedNode> candidates = shuffleNodes();
         return switch (kind) {
-            case KILL_ALL -> candidates;
+            case KILL_ALL, FULL_CLUSTER -> candidates;
             case PARTIAL_PARTITION -> candidates.subList(0, 2);
             case KILL_MINORITY -> {
                 candidates.removeIf(node -> !node.hasRole("log"));

@@ -32,6 +32,9 @@ public final class FaultyCluster implements AutoCloseable {
     private static final int MAX_HALT_REPORT_LINE_COUNT = 100;
     private static final int EIO = 5;
     private static final int ENOSPC = 28;
+    /** On a disk of 8 GiB or more, these refuse growth, then updates too, and then all but small deletions. */
+    private static final List<Long> FULL_CLUSTER_FREE_MEBIBYTES = List.of(1_040L, 800L, 100L);
+
     private static final Duration OLD_DISK_AGE = Duration.ofSeconds(6);
 
     /** Outlasts an election and the silence after which the log removes a member. */
@@ -225,6 +228,16 @@ public final class FaultyCluster implements AutoCloseable {
             }
             case FAILED_DISK -> {
                 syscalls.failSyncs(node.requirePid(), random.nextBoolean() ? EIO : ENOSPC);
+                yield syscalls::clearFault;
+            }
+            case FULL_DISK -> {
+                syscalls.fillDisks(node.requirePid(), random.nextBoolean() ? ENOSPC : 0);
+                yield syscalls::clearFault;
+            }
+            case FULL_CLUSTER -> {
+                long freeMebibytes = FULL_CLUSTER_FREE_MEBIBYTES.get(random.nextInt(FULL_CLUSTER_FREE_MEBIBYTES.size()));
+                System.err.println("all nodes: " + freeMebibytes + " MiB free");
+                syscalls.limitFreeSpaceOfAllProcesses(freeMebibytes << 20);
                 yield syscalls::clearFault;
             }
             case CLOCK_JUMP -> {

@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Controls {@code syscall_faults.c}, a preloaded library that changes one process's clock and fsync calls. */
+/** Controls {@code syscall_faults.c}, a preloaded library that changes a process's clock, fsync calls or free disk space. */
 record SyscallFaults(Path directory) {
     private static final String SOURCE_NAME = "syscall_faults.c";
+    private static final int FIELD_COUNT = 6;
+    private static final long ALL_PROCESSES = -1;
 
     /** Compiles the library with {@code cc}, and returns the environment that loads it into a process. */
     Map<String, String> buildLibrary() throws IOException {
@@ -43,13 +45,21 @@ record SyscallFaults(Path directory) {
         writeFault(pid, 0, 0, errorNumber);
     }
 
-    void clearFault() throws IOException {
-        writeFault(0, 0, 0, 0);
+    void limitFreeSpaceOfAllProcesses(long freeBytes) throws IOException {
+        writeFault(ALL_PROCESSES, 0, 0, 0, freeBytes);
     }
 
-    /** Overwrites {@code struct fault} in place; truncating the file would invalidate the mappings. */
+    /** Makes the disks of {@code pid} report no free block. Unless {@code errorNumber} is 0, writes that extend a file fail with it. */
+    void fillDisks(long pid, int errorNumber) throws IOException {
+        writeFault(pid, 0, 0, 0, 1, errorNumber);
+    }
+
+    void clearFault() throws IOException { writeFault();
+    }
+
+    /** Overwrites {@code struct fault} in place, with 0 for the omitted fields; truncating the file would invalidate the mappings. */
     private void writeFault(long... fields) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(fields.length * Long.BYTES).order(ByteOrder.nativeOrder());
+        ByteBuffer bytes = ByteBuffer.allocate(FIELD_COUNT * Long.BYTES).order(ByteOrder.nativeOrder());
         bytes.asLongBuffer().put(fields);
         Files.write(getControlFile(), bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A cancel request or a {@code statement_timeout} that follows a statement after {@code delayMillis}. A comment in its text says which. */
 record Interruption(boolean isCancelRequest, int delayMillis) {
     /** The errors that leave no effect and that COMMIT does not validate, so that the replay omits their statements. */
-    static final Set<String> SQL_STATES = Set.of("57014", "53000", "57P03", "40001");
+    static final Set<String> SQL_STATES = Set.of("57014", "53000", "53100", "57P03", "40001");
 
     private static final Pattern COMMENT = Pattern.compile(" /\\* (cancel|timeout) after (\\d+) ms \\*/");
 
