@@ -76,6 +76,7 @@ public final class ClusterController {
     private boolean available;
     private FaultTolerance tolerance = FaultTolerance.NONE;
     private @Nullable PlacementPlan plan;
+    private DiskPolicy disks = new DiskPolicy(Topology.UNINITIALIZED, Map.of());
     private @Nullable DiskLimits diskLimits;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
@@ -208,8 +209,8 @@ public final class ClusterController {
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
         truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;
         maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
-        DiskPolicy disks = new DiskPolicy(state.topology(), health.collectLiveDiskReports());
-        updateDiskLimits(disks, state.lastTimestamp(), health);
+        disks = new DiskPolicy(state.topology(), health.collectLiveDiskReports());
+        updateDiskLimits(state.lastTimestamp(), health);
         if (mayChangeTopology) {
             advanceTopology(state.topology(), registered, health, required);
         }
@@ -229,7 +230,7 @@ public final class ClusterController {
         }
     }
 
-    private void updateDiskLimits(DiskPolicy disks, long lastTimestamp, NodeHealth health) {
+    private void updateDiskLimits(long lastTimestamp, NodeHealth health) {
         DiskLimits limits = disks.computeLimits(
                 lastTimestamp - PartitionStatus.MAX_LAG_MICROS,
                 lastTimestamp,
@@ -307,7 +308,7 @@ public final class ClusterController {
         if (plan == null || !plan.zonesByWorker().equals(workers)) {
             plan = PlacementPlan.create(workers, options.replicationFactor(), topology.replicas());
         }
-        return new Placement(topology, health, plan, options.replicationFactor());
+        return new Placement(topology, health, plan, disks, options.replicationFactor());
     }
 
     private void changeTopology(Topology current, Map<Integer, Node> nodes, List<List<Integer>> replicas) {

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control;
 
+import dev.tidemark.commit.disk.DiskPolicy;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
@@ -22,11 +23,13 @@ final class Placement {
     private final Topology topology;
     private final NodeHealth health;
     private final PlacementPlan plan;
+    private final DiskPolicy disks;
     private final int replicationFactor;
     private final Set<String> workerZones;
     private final List<List<Integer>> replicas;
 
-    Placement(Topology topology, NodeHealth health, PlacementPlan plan, int replicationFactor) {
+    Placement(Topology topology, NodeHealth health, PlacementPlan plan, DiskPolicy disks, int replicationFactor) {
+        this.disks = disks;
         this.topology = topology;
         this.health = health;
         this.plan = plan;
@@ -116,8 +119,16 @@ final class Placement {
 
     private void addPlannedHosts(int partition) {
         listMissingHosts(partition).stream()
-                .filter(nodeId -> health.isLive(nodeId) && countCopies(nodeId) < MAX_COPIES_PER_WORKER)
+                .filter(nodeId ->
+                        health.isLive(nodeId) && countCopies(nodeId) < MAX_COPIES_PER_WORKER && hasSpaceForCopy(nodeId))
                 .forEachOrdered(replicas.get(partition)::add);
+    }
+
+    /** A copy that took a worker below its watermark would make the cluster refuse writes. */
+    private boolean hasSpaceForCopy(int nodeId) {
+        return disks.hasCapacity(
+                nodeId,
+                replicas.stream().filter(hosts -> hosts.contains(nodeId)).count() + 1.0);
     }
 
     private List<Integer> listMissingHosts(int partition) {

@@ -103,6 +103,21 @@ class DiskControlTest {
     }
 
     @Test
+    void partitionsOfADownWorkerAreCopiedOnlyOnceTheyFit() {
+        partitionBytes = 12 * GIB;
+        startCluster(new SimulatedController(6, 3));
+        cluster.nodes.get(6).running = false;
+        cluster.nodes.keySet().forEach(id -> foreignBytesByNodeId.put(id, 5 * GIB));
+        cluster.runFor(SETTLING_TIME);
+        assertThat(cluster.listPartitionCounts()).containsOnly(6);
+
+        partitionBytes = 6 * GIB;
+        cluster.runFor(SETTLING_TIME);
+
+        assertThat(cluster.listPartitionCounts().getLast()).isZero();
+    }
+
+    @Test
     void onlyWorkerOfAZoneKeepsItsPartitions() {
         startCluster(new SimulatedController(List.of("a", "b", "c", "a", "b"), 3));
         long version = cluster.getState().topology().version();

@@ -11,13 +11,17 @@ import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import dev.tidemark.server.admin.NodeSummary;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.systemtests.views.ViewMetrics;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +65,9 @@ class FullDiskTest {
                     "CREATE MATERIALIZED VIEW loads AS SELECT dock, count(*) FROM scans GROUP BY dock")) {
                 assertRefused(connection, growth);
             }
+            assertThat(ViewMetrics.sumCounter(cluster, "tidemark_disk_refusing_writes"))
+                    .isEqualTo(NODE_COUNT);
+            assertAlertMetricsExist(cluster);
             assertThat(executeUpdate(connection, "UPDATE docks SET load = load + 1"))
                     .isEqualTo(1);
             assertThat(executeWithId(connection, "committed", "INSERT INTO docks VALUES (1, 63, '')"))
@@ -139,6 +146,20 @@ class FullDiskTest {
             throw new UncheckedIOException(e);
         }
         return usedBytes;
+    }
+
+    private static void assertAlertMetricsExist(TestCluster cluster) throws IOException {
+        String rules = Files.asCharSource(
+                        new File(System.getProperty("tidemark.home"), "config/alerts.yml"), StandardCharsets.UTF_8)
+                .read();
+        List<String> names = Pattern.compile("tidemark_\\w+")
+                .matcher(rules)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(ViewMetrics.readMetrics(cluster.describeNodes().getFirst().httpPort())
+                        .split("[ {\n]"))
+                .containsAll(names);
     }
 
     private static long executeWithId(Connection connection, String requestId, String sql) throws SQLException {

@@ -20,7 +20,7 @@ public final class ViewMetrics {
                 .sum();
     }
 
-    private static String readMetrics(int port) {
+    public static String readMetrics(int port) {
         try (var body =
                 URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);

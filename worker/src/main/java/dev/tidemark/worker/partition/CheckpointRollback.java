@@ -131,7 +131,7 @@ public final class CheckpointRollback {
                 RunLayer copy = layer.openRunLayer(directory).copyVersionsUpTo(directory, timestamp);
                 if (copy.getEntryCount() > 0) {
                     for (Run run : copy.getRuns()) {
-                        run.sync(() -> false);
+                        run.sync(directory.getSpace(), () -> false);
                     }
                     layers.add(Manifest.LayerEntry.describeLayer(copy));
                 }

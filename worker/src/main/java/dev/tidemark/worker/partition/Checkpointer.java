@@ -197,18 +197,11 @@ final class Checkpointer {
     }
 
     private void publishManifest(Manifest manifest) throws IOException {
-        List<Run> runs = manifest.collectRunIds().stream()
-                .map(runId -> Objects.requireNonNull(tasks.directory().findRun(runId)))
-                .toList();
-        tasks.pools()
-                .getDiskSpace()
-                .requireFreeBytes(
-                        tasks.directory().getPath(),
-                        runs.stream().mapToLong(Run::getUnwrittenBytes).sum());
-        for (Run run : runs) {
-            run.sync(tasks.pools()::mayPaceCheckpoints);
+        DiskSpace space = tasks.directory().getSpace();
+        for (long runId : manifest.collectRunIds()) {
+            Objects.requireNonNull(tasks.directory().findRun(runId)).sync(space, tasks.pools()::mayPaceCheckpoints);
         }
-        retainedCheckpoints.replaceManifest(manifest);
+        retainedCheckpoints.replaceManifest(manifest, space);
         durableManifest = manifest;
     }
 }

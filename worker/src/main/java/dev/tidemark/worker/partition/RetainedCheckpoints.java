@@ -2,7 +2,9 @@ package dev.tidemark.worker.partition;
 
 import com.google.common.collect.Sets;
 import dev.tidemark.core.FileSync;
+import dev.tidemark.core.disk.Volume;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.RunDirectory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -77,7 +79,7 @@ final class RetainedCheckpoints {
     }
 
     /** Makes {@code next} the current manifest, durably. */
-    void replaceManifest(Manifest next) throws IOException {
+    void replaceManifest(Manifest next, DiskSpace space) throws IOException {
         lock.lock();
         try {
             Set<Long> removedIds = Sets.difference(current.collectRunIds(), next.collectRunIds());
@@ -85,7 +87,7 @@ final class RetainedCheckpoints {
                 createMissingLink(getRunLink(runId), RunDirectory.getFile(directory, runId));
                 runLinks.add(getRunLink(runId));
             }
-            Manifest.getFile(directory).write(next);
+            Manifest.getFile(directory).write(next, space);
             current = next;
             // On a busy disk, many checkpoints can pass between two calls of advanceTo.
             advanceAllLinks(logTimestampSource.get());
@@ -162,7 +164,7 @@ final class RetainedCheckpoints {
         for (long runId : manifest.collectRunIds()) {
             createMissingLink(RunDirectory.getFile(directory, runId), getRunLink(runId));
         }
-        replaceManifest(manifest);
+        replaceManifest(manifest, new DiskSpace(Volume.ofFileSystem(directory)));
     }
 
     /** Deletes all checkpoints except the current one, durably. */

@@ -94,7 +94,7 @@ record CheckpointDownload(
                 try {
                     Run run = runs.openRun(runId);
                     run.verifyBlocks();
-                    run.sync(() -> false);
+                    run.sync(space, () -> false);
                 } catch (CorruptDataException e) {
                     var request = new CheckpointProtocol.VerifyRun(partition, runId);
                     transport.call(peer, CheckpointProtocol.VERIFY, request, READ_TIMEOUT_MILLIS);
@@ -102,7 +102,7 @@ record CheckpointDownload(
                 }
             }
         }
-        Manifest.getFile(directory).write(offered.manifest());
+        Manifest.getFile(directory).write(offered.manifest(), space);
     }
 
     private void copyRun(NodeAddress peer, CheckpointProtocol.Lease lease, long runId) throws IOException {

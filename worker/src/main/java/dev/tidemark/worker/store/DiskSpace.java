@@ -63,21 +63,16 @@ public final class DiskSpace {
         return getFreeBytes() - growthWatermarkBytes;
     }
 
-    /** Throws {@link DiskFullException} if adding {@code byteCount} bytes to {@code path} would take the volume below its floor. */
-    public void requireFreeBytes(Path path, long byteCount) {
-        long freeBytes = getFreeBytes();
-        if (freeBytes - byteCount < watermarks.getFloorBytes()) {
-            throw new DiskFullException(path, freeBytes, null);
-        }
-    }
-
     /**
      * Runs {@code write}, which adds about {@code byteCount} bytes to {@code path}. It must not sync, because a failed sync may have lost other data.
      *
      * @throws DiskFullException if the volume is full
      */
     public void runWrite(Path path, long byteCount, FileWrite write) throws IOException {
-        requireFreeBytes(path, byteCount);
+        long freeBytes = getFreeBytes();
+        if (freeBytes - byteCount < watermarks.getFloorBytes()) {
+            throw new DiskFullException(path, freeBytes, null);
+        }
         try {
             write.run();
         } catch (IOException failure) {

@@ -39,12 +39,31 @@ public record RecordFile<T>(Path path, Codec<T> codec) {
 
     /** Replaces the record durably. The names of the other files in the directory become durable before it does. */
     public void write(T record) throws IOException {
+        Files.write(getTemporaryFile(), encodeRecord(record));
+        replaceWithTemporaryFile();
+    }
+
+    /** As {@link #write(Object)}, but a lack of {@code space} throws {@link DiskFullException} and leaves the previous record. */
+    public void write(T record, DiskSpace space) throws IOException {
+        byte[] contents = encodeRecord(record);
+        space.runWrite(path, contents.length, () -> Files.write(getTemporaryFile(), contents));
+        replaceWithTemporaryFile();
+    }
+
+    private byte[] encodeRecord(T record) {
         ByteWriter writer = new ByteWriter(1 << 10);
         writer.writeFixedInt(FORMAT_VERSION);
         codec.write(writer, record);
         writer.writeFixedInt(Checksums.compute(writer.getArray(), 0, writer.getLength()));
-        Path temporaryFile = path.resolveSibling(path.getFileName() + ".tmp");
-        Files.write(temporaryFile, writer.toByteArray());
+        return writer.toByteArray();
+    }
+
+    private Path getTemporaryFile() {
+        return path.resolveSibling(path.getFileName() + ".tmp");
+    }
+
+    private void replaceWithTemporaryFile() throws IOException {
+        Path temporaryFile = getTemporaryFile();
         FileSync.syncPath(temporaryFile);
         Path directory = Objects.requireNonNull(path.getParent());
         FileSync.syncPath(directory);

@@ -151,11 +151,6 @@ public final class Run {
         return contents.getByteCount();
     }
 
-    /** Returns the disk space that {@link #sync} will take. */
-    public long getUnwrittenBytes() {
-        return !synced && contents instanceof RunContents.Heap ? getByteCount() : 0;
-    }
-
     public Summary getSummary() {
         return summary;
     }
@@ -169,9 +164,9 @@ public final class Run {
     }
 
     /** Makes the contents durable. Runs that no checkpoint ever lists are never forced to the disk. See {@link RunContents#writeBack}. */
-    public void sync(BooleanSupplier isPaced) throws IOException {
+    public void sync(DiskSpace space, BooleanSupplier isPaced) throws IOException {
         if (!synced) {
-            contents.writeBack(file, isPaced);
+            contents.writeBack(file, space, isPaced);
             try {
                 FileSync.syncPath(file);
             } catch (NoSuchFileException _) {

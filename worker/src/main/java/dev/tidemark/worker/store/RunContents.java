@@ -25,7 +25,7 @@ sealed interface RunContents {
     void copyBytes(long offset, byte[] target, int length, boolean isScan);
 
     /** Passes the bytes to the operating system or the disk, so that a sync of {@code file} makes them durable. While {@code isPaced}, it leaves the disk idle most of the time. */
-    void writeBack(Path file, BooleanSupplier isPaced) throws IOException;
+    void writeBack(Path file, DiskSpace space, BooleanSupplier isPaced) throws IOException;
 
     /** Frees the memory. No thread may read afterwards. */
     void close();
@@ -58,8 +58,8 @@ sealed interface RunContents {
         }
 
         @Override
-        public void writeBack(Path file, BooleanSupplier isPaced) throws IOException {
-            Files.write(file, array);
+        public void writeBack(Path file, DiskSpace space, BooleanSupplier isPaced) throws IOException {
+            space.runWrite(file, array.length, () -> Files.write(file, array));
         }
 
         @Override
@@ -132,7 +132,7 @@ sealed interface RunContents {
         }
 
         @Override
-        public void writeBack(Path file, BooleanSupplier isPaced) {
+        public void writeBack(Path file, DiskSpace space, BooleanSupplier isPaced) {
             for (long offset = 0; offset + WRITE_BACK_BYTES < segment.byteSize(); offset += WRITE_BACK_BYTES) {
                 long startNanos = System.nanoTime();
                 segment.asSlice(offset, WRITE_BACK_BYTES).force();

@@ -98,7 +98,7 @@ class KeyspaceTest {
         assertThat(first.getByteCount()).isBetween(MAX_HEAP_BYTES / 2L, (long) MAX_HEAP_BYTES);
         assertThat(directory.getFile(first.getId())).doesNotExist();
         assertThat(directory.getFile(second.getId())).exists();
-        first.sync(() -> false);
+        first.sync(directory.getSpace(), () -> false);
         try (RunDirectory reopened = new RunDirectory(directory.getPath(), Set.of(first.getId()), () -> 0)) {
             Run stored = reopened.openRun(first.getId());
             stored.verifyBlocks();

@@ -76,7 +76,8 @@ public enum FaultKind {
 
     static final Set<FaultKind> NETWORK_KINDS =
             Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION);
-    static final Set<FaultKind> SYSCALL_KINDS = Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, FULL_DISK, FULL_CLUSTER, CLOCK_JUMP);
+    static final Set<FaultKind> SYSCALL_KINDS =
+            Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, FULL_DISK, FULL_CLUSTER, CLOCK_JUMP);
 
     /** The kinds after which a target may be down. After any other kind, a stopped target has crashed. */
     static final Set<FaultKind> STOPPING_KINDS = Set.of(
@@ -88,7 +89,8 @@ public enum FaultKind {
             EMPTY_DISK,
             OLD_DISK,
             CORRUPT_DISK,
-            FAILED_DISK, FULL_DISK,
+            FAILED_DISK,
+            FULL_DISK,
             LONG_LOG_OUTAGE,
             LONG_WORKER_OUTAGE,
             KILL_ZONE,

@@ -80,7 +80,8 @@ public final class FaultRunner {
         List<ReportedNode> targets = selectTargets(kind);
         List<String> targetIds = getIds(targets);
         boolean hitsLeader = kind != FaultKind.KILL_ALL
-                && kind != FaultKind.FULL_CLUSTER && kind != FaultKind.MEMBERSHIP
+                && kind != FaultKind.FULL_CLUSTER
+                && kind != FaultKind.MEMBERSHIP
                 && targets.getFirst().logLeader();
         stalls.takeWindowStallMillis();
         FaultyCluster.Repair repair = injectFault(kind, targets);

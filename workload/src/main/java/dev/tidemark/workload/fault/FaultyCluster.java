@@ -235,7 +235,8 @@ public final class FaultyCluster implements AutoCloseable {
                 yield syscalls::clearFault;
             }
             case FULL_CLUSTER -> {
-                long freeMebibytes = FULL_CLUSTER_FREE_MEBIBYTES.get(random.nextInt(FULL_CLUSTER_FREE_MEBIBYTES.size()));
+                long freeMebibytes =
+                        FULL_CLUSTER_FREE_MEBIBYTES.get(random.nextInt(FULL_CLUSTER_FREE_MEBIBYTES.size()));
                 System.err.println("all nodes: " + freeMebibytes + " MiB free");
                 syscalls.limitFreeSpaceOfAllProcesses(freeMebibytes << 20);
                 yield syscalls::clearFault;

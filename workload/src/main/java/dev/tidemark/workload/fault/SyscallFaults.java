@@ -54,7 +54,8 @@ record SyscallFaults(Path directory) {
         writeFault(pid, 0, 0, 0, 1, errorNumber);
     }
 
-    void clearFault() throws IOException { writeFault();
+    void clearFault() throws IOException {
+        writeFault();
     }
 
     /** Overwrites {@code struct fault} in place, with 0 for the omitted fields; truncating the file would invalidate the mappings. */
