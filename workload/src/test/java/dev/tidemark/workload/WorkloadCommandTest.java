@@ -252,8 +252,8 @@ class WorkloadCommandTest {
     }
 
     private static void plantTrigger(String name, String event, String body) throws SQLException {
-        executeSql(
-                "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$".formatted(name, body));
+        executeSql("CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+                .formatted(name, body));
         executeSql("CREATE TRIGGER %1$s BEFORE %2$s FOR EACH ROW EXECUTE FUNCTION %1$s()".formatted(name, event));
     }
 
