@@ -62,3 +62,10 @@ new leader may reuse, and the check of a lost lease depends on it. The query cou
 
 It judged overlap by snapshots, which a waiter now legitimately violates. It uses the clients' clocks instead: a row was received before an earlier locker sent its COMMIT. `SKIP LOCKED` is replayed without
 the rows that another transaction may have locked during the query, and only such a row excuses a 55P03.
+
+The first version excused nearly every skip, as the independent tester, a model, showed: any query of several rows counted as holding all of them, for 10 s after every rollback. A transaction now holds
+only the rows that it returned, and only until a fast reply, which proves the release because a gateway repeats that for a second. The report counts the excused rows.
+
+## Found by the independent tester
+
+- A clause reached the rows of WITH queries, and `OF` reached subqueries whose columns were computed. The binder now notes FROM items, instead of inferring them from the fields.

@@ -64,11 +64,21 @@ final class SequencerClient {
         }
     }
 
-    /** Sends a request whose loss only costs time, and waits for at most {@code timeoutMillis}. */
+    /** Repeats a request whose loss only costs time until it takes effect, but for at most {@code timeoutMillis}. */
     void trySend(SequencerRequest request, long timeoutMillis) {
-        leader.submitRequest(SequencerProtocol.SUBMIT, request, timeoutMillis)
-                .exceptionally(_ -> new SequencerResponse.Indeterminate())
-                .join();
+        long deadlineNanos = platform.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        RetryPolicy retries = new RetryPolicy(platform, new Cancellation());
+        for (long remainingMillis = timeoutMillis;
+                remainingMillis > 0;
+                remainingMillis = Math.ceilDiv(deadlineNanos - platform.getNanos(), 1_000_000)) {
+            if (leader.submitRequest(SequencerProtocol.SUBMIT, request, remainingMillis)
+                            .exceptionally(_ -> new SequencerResponse.Indeterminate())
+                            .join()
+                    instanceof SequencerResponse.Done) {
+                return;
+            }
+            retries.waitBeforeRetry("the log leader does not answer");
+        }
     }
 
     /** Sends a request that is safe to repeat until it takes effect. */

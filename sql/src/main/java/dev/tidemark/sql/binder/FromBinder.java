@@ -52,6 +52,19 @@ final class FromBinder {
 
     /** {@code lateralFields} are those of the preceding items. */
     private Source bindItem(FromNode node, List<Scope.Field> lateralFields) {
+        Source item = bindUnnotedItem(node, lateralFields);
+        if (!(node instanceof FromNode.Join)) {
+            context.getLockedQueries()
+                    .noteFromItem(
+                            item.fields().isEmpty()
+                                    ? null
+                                    : item.fields().getFirst().relationName(),
+                            item.relation());
+        }
+        return item;
+    }
+
+    private Source bindUnnotedItem(FromNode node, List<Scope.Field> lateralFields) {
         return context.getPlanning().runNested(() -> switch (node) {
             case FromNode.Table table -> {
                 if (table.alias() != null && !table.alias().columnNames().isEmpty()) {
@@ -89,7 +102,9 @@ final class FromBinder {
 
     private Source bindRelation(QualifiedName name) {
         if (name.schema() == null && outer.findCommonTable(name.name()) instanceof CommonTable table) {
-            return table.bindReference();
+            Source reference = table.bindReference();
+            context.getLockedQueries().noteIndependentQuery(reference.relation());
+            return reference;
         }
         PlanningContext planning = context.getPlanning();
         SystemCatalog system = context.getSystemCatalog();

@@ -7,7 +7,6 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.RowLockIds;
-import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
@@ -40,9 +39,8 @@ final class LockingBinder {
         if (from != null) {
             checkRelationNames(from);
         }
-        FromBinder.Source source = from != null ? from : new FromBinder.Source(query.relation(), List.of());
-        List<LockedRows.Target> targets = listScans(source.relation()).stream()
-                .flatMap(scan -> findTarget(scan, source).stream())
+        List<LockedRows.Target> targets = listScans(from != null ? from.relation() : query.relation()).stream()
+                .flatMap(scan -> findTarget(scan).stream())
                 .toList();
         int parameterIndex = context.getLockedQueries().getParameterIndex(clauses);
         BoundQuery unskipped = replaceRelation(query, excludeSkippedRows(query.relation(), targets, parameterIndex));
@@ -61,14 +59,20 @@ final class LockingBinder {
                             SqlState.UNDEFINED_TABLE,
                             "relation \"" + name + "\" in FOR UPDATE clause not found in FROM clause");
                 }
+                if (context.getLockedQueries().isCommonTableItem(name)) {
+                    throw SqlException.createUnsupported("a locking clause that names the WITH query " + name);
+                }
             }
         }
     }
 
     /** Combines the clauses that apply to {@code scan}, if any. */
-    private Optional<LockedRows.Target> findTarget(Relation.Scan scan, FromBinder.Source source) {
+    private Optional<LockedRows.Target> findTarget(Relation.Scan scan) {
+        String name = context.getLockedQueries().findItemName(scan);
+        boolean isIndependent = context.getLockedQueries().isInIndependentQuery(scan);
+
         return clauses.stream()
-                .filter(clause -> appliesTo(clause, scan, source))
+                .filter(clause -> !isIndependent && (clause.relationNames().isEmpty() || namesItem(clause, name)))
                 .map(clause -> new LockedRows.Target(scan, clause.mode(), getEffectivePolicy(clause)))
                 .reduce((first, second) -> new LockedRows.Target(
                         scan,
@@ -83,13 +87,8 @@ final class LockingBinder {
                 : clause.waitPolicy();
     }
 
-    private static boolean appliesTo(LockingClause clause, Relation.Scan scan, FromBinder.Source source) {
-        BitSet scanIds = ColumnSets.collectIds(scan.columns());
-        return clause.relationNames().isEmpty()
-                || source.fields().stream()
-                        .noneMatch(field -> field.relationName() != null
-                                && !clause.relationNames().contains(field.relationName())
-                                && scanIds.get(field.column().index()));
+    private static boolean namesItem(LockingClause clause, @Nullable String name) {
+        return name != null && clause.relationNames().contains(name);
     }
 
     /** A target without its key columns gets no filter, because the planner refuses its clause. */

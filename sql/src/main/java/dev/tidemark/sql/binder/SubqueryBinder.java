@@ -163,6 +163,7 @@ final class SubqueryBinder {
 
     private BoundQuery bindQuery(QueryNode node) {
         BoundQuery query = new QueryBinder(context).bindQuery(node, binder.getScope());
+        context.getLockedQueries().noteIndependentQuery(query.relation());
         VolatileCalls calls = context.getVolatileCalls();
         if (calls.isEmpty()) {
             return query;

@@ -88,6 +88,12 @@ class LockingClauseTest extends ProtocolFixture {
             SELECT FROM t JOIN keyless k USING (id) FOR UPDATE OF t FOR SHARE OF k | SELECT FROM keyless FOR SHARE | false
             SELECT FROM t LEFT JOIN keyless k USING (id) FOR UPDATE | SELECT FROM t WHERE id = 2 FOR UPDATE    | true
             SELECT FROM t WHERE id IN (SELECT id FROM keyless) FOR UPDATE | SELECT FROM keyless FOR UPDATE     | false
+            WITH w AS (SELECT id FROM keyless) SELECT FROM t JOIN w USING (id) FOR UPDATE | SELECT FROM keyless FOR UPDATE | false
+            WITH w AS (SELECT id, count(*) FROM keyless GROUP BY id) SELECT FROM t JOIN w USING (id) FOR UPDATE | SELECT FROM t FOR UPDATE | true
+            SELECT FROM t JOIN (SELECT max(id) + 0 AS id FROM keyless) m USING (id) FOR UPDATE OF t | SELECT FROM t WHERE id = 1 FOR UPDATE | true
+            SELECT FROM t JOIN (SELECT id + 0 AS id FROM keyless) m USING (id) FOR UPDATE OF t | SELECT FROM keyless FOR UPDATE | false
+            SELECT FROM t JOIN (SELECT id + 0 AS id FROM keyless) m USING (id) FOR UPDATE OF m | SELECT FROM keyless FOR UPDATE | true
+            SELECT FROM (SELECT * FROM t WHERE id > (SELECT max(id) FROM keyless)) s FOR UPDATE | SELECT FROM t WHERE id = 2 FOR UPDATE | true
             SELECT FROM t JOIN stored_pairs USING (id) FOR UPDATE OF t | SELECT FROM t WHERE id = 1 FOR UPDATE | true
             SELECT FROM open_rows WHERE id = 1 FOR UPDATE     | SELECT FROM t WHERE id = 1 FOR UPDATE          | true
             SELECT FROM open_rows WHERE id = 1 FOR UPDATE     | SELECT FROM t WHERE id = 2 FOR UPDATE          | false
@@ -322,6 +328,8 @@ class LockingClauseTest extends ProtocolFixture {
                 "SELECT DISTINCT v FROM t FOR SHARE",
                 "SELECT id FROM t UNION SELECT id FROM keyless FOR UPDATE",
                 "SELECT FROM stored_counts FOR UPDATE",
+                "SELECT FROM (SELECT id, row_number() OVER () FROM t) s FOR UPDATE OF s",
+                "WITH w AS (SELECT id FROM t) SELECT FROM w FOR UPDATE OF w",
                 "SELECT FROM t JOIN stored_pairs USING (id) FOR UPDATE",
                 "SELECT FROM (SELECT id FROM t LIMIT 1) s FOR UPDATE SKIP LOCKED",
                 "SELECT FROM keyless k WHERE NOT EXISTS (SELECT FROM t WHERE t.id = k.id FOR UPDATE)",

@@ -58,7 +58,7 @@ record HistoryRun(
                 options,
                 starvationTimeout,
                 new HistoryRecorder(),
-                new LockAttempts(),
+                new LockAttempts(options.getRetryTimeout()),
                 new DelayQueue<>(),
                 new Violations(),
                 new StallMonitor(),

@@ -116,6 +116,9 @@ final class HistorySession implements AutoCloseable {
             Reply reply = sendOn(connection);
             if (lockAttempt != null) {
                 lockAttempt.recordReply(reply);
+                lockAttempt
+                        .countUnavailableRows()
+                        .ifPresent(count -> run.countEnding("excused_locked_rows", String.valueOf(count)));
             }
             lastEnding = reply.getEnding();
             isAnswered = reply.error() == null || reply.hasErrorClass(ErrorClass.PERMANENT);

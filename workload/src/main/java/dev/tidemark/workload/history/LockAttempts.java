@@ -8,60 +8,77 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactions that start with a locking query, and when each may have held locks. SKIP LOCKED may omit a row, and NOWAIT may fail
- * for it, only if another one may have locked it during that query. Thread-safe.
+ * The transactions that start with a locking query, and when each may have held which locks. SKIP LOCKED may omit a row, and NOWAIT may
+ * fail for it, only if another one may have locked it during that query. Thread-safe.
  */
 final class LockAttempts {
-    /** The query with SKIP LOCKED selects from the accounts up to this id. */
+    /** The query with SKIP LOCKED selects from the accounts up to this id, and the query of a group from the others. */
     static final long MAX_QUEUE_ID = 8;
 
-    /** Longer than a lease, which ends the locks of a transaction whose release was lost. */
+    /** A gateway tries this long to release locks, so a transaction that has ended sooner holds none. */
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Longer than a call and a lease, which ends the locks of a transaction whose release was lost. */
     private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** How long a transaction can continue on a paused gateway after its client has given up. */
-    private static final Duration MAX_FAULT_DURATION = Duration.ofMinutes(5);
-
-    /** A query that took longer may have repeated a request, whose first copy can start a lease after the commit. */
-    private static final Duration MAX_UNREPEATED_DURATION = Duration.ofSeconds(1);
-
     private final Set<Attempt> attempts = new HashSet<>();
+    private final Duration unknownOutcomeTimeout;
+
+    /** {@code unknownOutcomeTimeout} is how long a transaction can continue after its client has given up. */
+    LockAttempts(Duration unknownOutcomeTimeout) {
+        this.unknownOutcomeTimeout = unknownOutcomeTimeout;
+    }
 
     /** One submission of a transaction that starts with the locking {@code query}. */
     final class Attempt {
         private final Sql query;
+        private final boolean hasSavepoint;
         private final long startNanos;
+
+        /** Until then, it may hold any row that its query can select. Afterward it holds only {@link #returnedIds}. */
+        private long selectionEndNanos = Long.MAX_VALUE;
+
         private long endNanos = Long.MAX_VALUE;
+        private Set<Long> returnedIds = Set.of();
 
         /** The ids that the query did not return, and that another transaction may have locked meanwhile. */
         private List<Long> unavailableIds = List.of();
 
-        private Attempt(Sql query, long startNanos) {
-            this.query = query;
+        private Attempt(List<Sql> statements, long startNanos) {
+            query = statements.getFirst();
+            hasSavepoint = statements.stream()
+                    .anyMatch(statement -> Statements.isRecoverable(statement)
+                            || statement.text().startsWith("SAVEPOINT"));
             this.startNanos = startNanos;
         }
 
         void recordReply(Reply reply) {
             boolean hasResult = !reply.results().isEmpty();
             long queryEndNanos = hasResult ? reply.holdInterval().startNanos() : reply.endNanos();
-            boolean hasReleased = !reply.noticeTimestamps().isEmpty()
-                    && queryEndNanos - startNanos < MAX_UNREPEATED_DURATION.toNanos();
-            Duration extraDuration = hasReleased
-                    ? Duration.ZERO
-                    : reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME) ? MAX_FAULT_DURATION : LEASE_TIMEOUT;
-            LongStream ids = isPointQuery() ? LongStream.of(getAccountId()) : LongStream.rangeClosed(1, MAX_QUEUE_ID);
+            boolean isQueryFast = queryEndNanos - startNanos < RELEASE_TIMEOUT.toNanos();
             synchronized (LockAttempts.this) {
-                unavailableIds = ids.filter(id ->
-                                !hasResult || !reply.results().getFirst().rows().contains(List.of(id)))
-                        .filter(id ->
-                                attempts.stream().anyMatch(other -> other.mayHaveBlocked(this, id, queryEndNanos)))
+                returnedIds = hasResult
+                        ? reply.results().getFirst().rows().stream()
+                                .map(row -> (Long) Objects.requireNonNull(row.getFirst()))
+                                .collect(Collectors.toSet())
+                        : Set.of();
+                unavailableIds = (isPointQuery()
+                                ? LongStream.of(getAccountId())
+                                : LongStream.rangeClosed(1, MAX_QUEUE_ID))
+                        .filter(id -> !returnedIds.contains(id)
+                                && attempts.stream().anyMatch(other -> other.mayHaveBlocked(this, id, queryEndNanos)))
                         .boxed()
                         .toList();
-                endNanos = reply.endNanos() + extraDuration.toNanos();
+                endNanos = reply.endNanos()
+                        + computeReleaseDelay(reply, isQueryFast).toNanos();
+                selectionEndNanos = hasResult && isQueryFast ? queryEndNanos : endNanos;
                 long minStartNanos = attempts.stream()
                         .filter(other -> other.endNanos == Long.MAX_VALUE)
                         .mapToLong(other -> other.startNanos)
@@ -70,14 +87,19 @@ final class LockAttempts {
             }
         }
 
+        /** Returns how many rows the query was allowed to skip or to fail for, or nothing if it waits instead. */
+        OptionalInt countUnavailableRows() {
+            return skipsRows() || isNowait() ? OptionalInt.of(unavailableIds.size()) : OptionalInt.empty();
+        }
+
         /** Returns whether the query may have failed with 55P03. */
         boolean explainsNowaitError() {
-            return query.text().endsWith(" NOWAIT") && !unavailableIds.isEmpty();
+            return isNowait() && !unavailableIds.isEmpty();
         }
 
         /** Returns the statements of the transaction for its replay, in which SKIP LOCKED omits the rows that it may have skipped. */
         List<Sql> excludeSkippedRows(List<Sql> statements) {
-            if (!query.text().endsWith(" SKIP LOCKED") || unavailableIds.isEmpty()) {
+            if (!skipsRows() || unavailableIds.isEmpty()) {
                 return statements;
             }
             List<Sql> replayed = new ArrayList<>(statements);
@@ -86,12 +108,33 @@ final class LockAttempts {
             return replayed;
         }
 
+        /** A slow query may have repeated a request, whose first copy can start a lease after the transaction has ended. */
+        private Duration computeReleaseDelay(Reply reply, boolean isQueryFast) {
+            if (reply.hasErrorClass(ErrorClass.UNKNOWN_OUTCOME)) {
+                return unknownOutcomeTimeout;
+            }
+            boolean isEndFast =
+                    reply.endNanos() - Math.max(startNanos, reply.holdInterval().endNanos())
+                            < RELEASE_TIMEOUT.toNanos();
+            // After an error, a savepoint keeps the locks until a ROLLBACK that follows the reply.
+            boolean hasReleased = isQueryFast && isEndFast && (reply.error() == null || !hasSavepoint);
+            return hasReleased ? Duration.ZERO : LEASE_TIMEOUT;
+        }
+
         private boolean mayHaveBlocked(Attempt other, long id, long otherQueryEndNanos) {
             return this != other
                     && startNanos <= otherQueryEndNanos
-                    && other.startNanos <= endNanos
+                    && other.startNanos <= (returnedIds.contains(id) ? endNanos : selectionEndNanos)
                     && !(Statements.hasSharedLock(query) && Statements.hasSharedLock(other.query))
-                    && (!isPointQuery() || getAccountId() == id);
+                    && (isPointQuery() ? id == getAccountId() : skipsRows() == (id <= MAX_QUEUE_ID));
+        }
+
+        private boolean skipsRows() {
+            return query.text().endsWith(" SKIP LOCKED");
+        }
+
+        private boolean isNowait() {
+            return query.text().endsWith(" NOWAIT");
         }
 
         private boolean isPointQuery() {
@@ -108,7 +151,7 @@ final class LockAttempts {
         if (!Statements.isLockingQuery(statements.getFirst())) {
             return null;
         }
-        Attempt attempt = new Attempt(statements.getFirst(), startNanos);
+        Attempt attempt = new Attempt(statements, startNanos);
         attempts.add(attempt);
         return attempt;
     }

@@ -226,7 +226,10 @@ final class StatementShapes {
                     2,
                     "SELECT id FROM history_accounts WHERE id <= " + LockAttempts.MAX_QUEUE_ID
                             + " ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"),
-            of(1, "SELECT id FROM history_accounts WHERE group_id = {group} ORDER BY id LIMIT 2 FOR UPDATE"));
+            of(
+                    1,
+                    "SELECT id FROM history_accounts WHERE group_id = {group} AND id > " + LockAttempts.MAX_QUEUE_ID
+                            + " ORDER BY id LIMIT 2 FOR UPDATE"));
 
     static final List<StatementShape> SWEEPS = List.of(
             of(3, "DELETE FROM history_bulk WHERE age < {cutoff}"),

@@ -7,6 +7,7 @@ import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -157,7 +158,7 @@ class HistoryCheckerTest {
     @CsvSource({"1, 12, false", "2, 12, true", "1, 9, true"})
     void allowsSkippingOnlyARowThatAnotherTransactionMayHaveLocked(
             long lockedId, long lockEndNanos, boolean isViolation) throws SQLException {
-        LockAttempts attempts = new LockAttempts();
+        LockAttempts attempts = new LockAttempts(Duration.ofMinutes(1));
         List<Sql> claim = List.of(
                 Sql.of("SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"));
         LockAttempts.Attempt locker = attempts.beginAttempt(
@@ -170,6 +171,24 @@ class HistoryCheckerTest {
 
         assertThat(findViolations(createTransaction(20, 11, skipper.excludeSkippedRows(claim), noRows)))
                 .hasSize(isViolation ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 8, false", "1, 8, true", "3, 11, true"})
+    void earlierClaimExcusesOnlyItsOwnRowsOnceItHasReturned(long claimedId, long resultNanos, boolean isExcused) {
+        LockAttempts attempts = new LockAttempts(Duration.ofMinutes(1));
+        LockAttempts.Attempt claim = attempts.beginAttempt(
+                List.of(Sql.of(
+                        "SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED")),
+                5);
+        LockAttempts.Attempt nowait = attempts.beginAttempt(
+                List.of(Sql.of("SELECT id FROM history_accounts WHERE id = ? FOR UPDATE NOWAIT", 1L)), 10);
+        claim.recordReply(
+                new Reply(List.of(createRow(claimedId)), null, List.of(), 0, 0, 15, new HoldInterval(resultNanos, 14)));
+        nowait.recordReply(
+                new Reply(List.of(), new SQLException("locked", "55P03"), List.of(), 0, 0, 20, HoldInterval.NONE));
+
+        assertThat(nowait.explainsNowaitError()).isEqualTo(isExcused);
     }
 
     @Test
