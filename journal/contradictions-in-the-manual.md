@@ -5,7 +5,7 @@ A review of the promises, by a model, found 13 places where two pages disagreed.
 | Subject | Resolution |
 |---|---|
 | 40001 "wrote nothing", in a partly committed split pipeline | `retries.md` says that it applies to the transaction that failed |
-| A purged id read `not_committed` and ran again | Fixed for purges by 0.4.0. Ids that earlier releases discarded remain: [K30](../README.md#known-issues) |
+| A purged id read `not_committed` and ran again | Fixed for purges by 0.4.0. Ids that earlier releases discarded remain: [K30](bug-k30-purged-id-commits-twice.md) |
 | Two meanings of 55000 | `retries.md` gives both; neither writes anything |
 | What to send after TM004 | Both pages: look the id up, and send only the rest under a new id |
 | A read-only transaction never aborts | Reads survive a dropped index (K80). `promises.md` names the exception that remains, a reassigned name, so its sentence is narrower |

@@ -1,4 +1,4 @@
-/** Shows the open bugs that the README lists. Each test asserts the promised behavior, and is expected to fail. */
+/** Shows the open bugs that known-issues.md lists. Each test asserts the promised behavior, and is expected to fail. */
 @NullMarked
 package dev.tidemark.systemtests.issues;
 
