@@ -11,9 +11,9 @@ import java.util.Map;
  *
  * @param roundTripMicrosByPeer the mean round trip of its own probes in the last window
  * @param lastIndex its last durable entry
- * @param hasRecentTransfer whether it has recently given up the leadership for being slow
+ * @param transferredTerm the term whose leadership it has recently given up for being slow, or 0
  */
-record LatencyReport(Map<NodeAddress, Long> roundTripMicrosByPeer, long lastIndex, boolean hasRecentTransfer) {
+record LatencyReport(Map<NodeAddress, Long> roundTripMicrosByPeer, long lastIndex, long transferredTerm) {
     static final Endpoint<Empty, LatencyReport> ENDPOINT =
             Endpoint.of("log.probeLatency", Lane.CONTROL, Empty.class, LatencyReport.class);
 }

@@ -32,7 +32,8 @@ final class LeadershipBalancer {
     private List<NodeAddress> members = List.of();
     private long probeNanos = System.nanoTime();
     private long windowStartNanos = System.nanoTime() - WINDOW_NANOS;
-    private volatile long transferNanos = System.nanoTime() - COOL_DOWN_NANOS;
+    private volatile long transferNanos;
+    private volatile long transferredTerm;
 
     LeadershipBalancer(Node node, Transport transport, ReplicaStore store, MeterRegistry meters) {
         this.node = node;
@@ -48,7 +49,7 @@ final class LeadershipBalancer {
         return new LatencyReport(
                 prober.getRoundTrips(),
                 store.getLastEntry().index(),
-                System.nanoTime() - transferNanos < COOL_DOWN_NANOS);
+                System.nanoTime() - transferNanos < COOL_DOWN_NANOS ? transferredTerm : 0);
     }
 
     void runTick(@Nullable Leadership leadership) {
@@ -61,7 +62,8 @@ final class LeadershipBalancer {
             Map<NodeAddress, LatencyReport> reports = prober.finishWindow();
             if (leadership != null) {
                 reports.put(leadership.leader(), createReport());
-                detector.evaluateWindow(leadership, reports).ifPresent(this::transferLeadership);
+                detector.evaluateWindow(leadership, reports)
+                        .ifPresent(transfer -> transferLeadership(leadership.term(), transfer));
             }
         }
         if (nowNanos - probeNanos >= PROBE_INTERVAL_NANOS) {
@@ -71,7 +73,7 @@ final class LeadershipBalancer {
     }
 
     /** JRaft refuses during a membership change, and resumes the term if the transfer times out. The next window then retries. */
-    private void transferLeadership(SlowLeaderDetector.Transfer transfer) {
+    private void transferLeadership(long term, SlowLeaderDetector.Transfer transfer) {
         if (node.transferLeadershipTo(RaftConversions.toPeer(transfer.successor()))
                 .isOk()) {
             LOGGER.warn(
@@ -80,6 +82,7 @@ final class LeadershipBalancer {
                     transfer.successorMicros(),
                     transfer.leaderMicros());
             transferNanos = System.nanoTime();
+            transferredTerm = term;
             transferCounter.increment();
         }
     }

@@ -51,10 +51,11 @@ final class SlowLeaderDetector {
         previousLastIndex = getLastIndex(reports, leadership.leader());
         recentVerdicts.add(transfer.isPresent());
         hasLedAtFullSpeed |= Collections.frequency(recentVerdicts, false) >= SLOW_WINDOW_COUNT;
-        // If the successor of a slow leader is slow from the start, the leader's work is the cause, and would follow a
-        // transfer.
-        boolean mayTransfer =
-                hasLedAtFullSpeed || followers.stream().map(reports::get).noneMatch(LatencyReport::hasRecentTransfer);
+        // If the successor of a slow leader is slow from the start, the leader's work is the cause.
+        boolean mayTransfer = hasLedAtFullSpeed
+                || reports.values().stream()
+                        .map(LatencyReport::transferredTerm)
+                        .noneMatch(ended -> ended > 0 && ended == term - 1);
         return transfer.filter(_ -> mayTransfer && Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT);
     }
 

@@ -99,8 +99,7 @@ final class RejoinRule {
         if (waitDecision != null) {
             return waitDecision;
         }
-        // No candidate may ever reach an entry that only an unelectable replica has. After a fence it cannot be
-        // committed.
+        // No candidate may ever reach an entry that only an unelectable replica has. A fence prevents its commit.
         ReplicaReport electable = getNewestElectableReport();
         if (evidence == Evidence.ALL_MEMBERS && !electable.lastEntry().equals(newest.lastEntry())) {
             return new RejoinDecision.Wait(

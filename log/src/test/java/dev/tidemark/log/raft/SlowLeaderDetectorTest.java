@@ -45,6 +45,17 @@ class SlowLeaderDetectorTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void transfersAgainIfASlowNodeWinsALaterElection(int memberCount) {
+        runWindows(memberCount, 10, node -> node == 0 ? SLOW_MICROS : FAST_MICROS);
+        // The successor has failed, so it reports no transfer.
+        leaders.set(1, -1);
+        leaders.add(2);
+        runWindows(memberCount, 10, node -> node == 2 ? SLOW_MICROS : FAST_MICROS);
+        assertThat(leaders).hasSize(4);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {2, 3, 5})
     void keepsTheLeaderWhileAllNodesAreBusy(int memberCount) {
         for (long meanMicros : List.of(2_000, 20_000, 100_000)) {
@@ -83,10 +94,10 @@ class SlowLeaderDetectorTest {
             Map<NodeAddress, LatencyReport> reports = new HashMap<>();
             for (int node = 0; node < memberCount; node++) {
                 roundTrips.put(members.get(node), delayMicrosByNode.applyAsLong(node));
-                boolean hasTransferred = leaders.subList(0, leaders.size() - 1).contains(node);
+                long transferredTerm = leaders.subList(0, leaders.size() - 1).lastIndexOf(node) + 1L;
                 reports.put(
                         members.get(node),
-                        new LatencyReport(roundTrips, laggingNodes.contains(node) ? 0 : lastIndex, hasTransferred));
+                        new LatencyReport(roundTrips, laggingNodes.contains(node) ? 0 : lastIndex, transferredTerm));
             }
             detectors
                     .computeIfAbsent(leaders.getLast(), _ -> new SlowLeaderDetector())
