@@ -61,3 +61,17 @@ Two followers form a majority without the leader's disk, so a hung `fdatasync` t
 entries then pile up until JRaft's memory limit refuses every append, with the leader still in office. The leader now
 hands over when an entry that it applied is not on its disk 1 s later. With `fdatasync` blocked by a preloaded library,
 the transfer began after 1.05 s and took 125 ms. The test is relative, so equally slow disks cause no transfer.
+
+## A slow leader
+
+A leader that was stopped for 300 of every 400 ms never reached the election timeout, and raised the p99 of all commits from 12 to 317 ms.
+
+| Option | Verdict |
+|---|---|
+| Gaps between heartbeats | They show pauses, but not a slow link, and say nothing about the successor. |
+| The leader's commit latency | It rises with load and with the size of entries, on any leader. |
+| Round trips between all members | Chosen. It compares the leader with each possible successor under the same load. |
+
+- A probe does not wait for the previous one, and the mean counts. A median misses a process that is stopped for less than half of the time.
+- A stopped process sends no probes, so its own measurements look good. Each link takes the worse of its two directions.
+- If leading is what makes a node slow, every successor would hand over again. A fixed cool-down would also delay the answer to a second, real fault. So only a successor that has been slow since it took over waits.

@@ -67,3 +67,7 @@ the appends in flight, copied the history, and then compared it with the live se
 leader had started at timestamp 17318, 0.9 s before the test ended, which at about 1,000 entries per second makes these the last pair.
 Acknowledgments were not recorded then, so this is an inference. The test now waits until every append has an answer, with the same assertions.
 It also records the replica, term, time and phase of each acknowledgment, and prints them for a lost entry, so another report can be decided.
+
+## Since 0.5.0
+
+[Restarts while a replica is absent](log-absent-replicas.md) removes most of the cost above.
