@@ -60,6 +60,22 @@ class BacklogRecoveryTest {
         }
     }
 
+    @Test
+    void removedReplicaCopiesTheBacklogAndBecomesAMemberAgain() {
+        try (LogCluster cluster = new LogCluster(directory, 3, SEGMENT_BYTES, MAX_UNWRITTEN_BYTES).startAll()) {
+            NodeAddress removed = cluster.removeFollower();
+            for (int count = 0; count < BACKLOG_MEGABYTES; count++) {
+                cluster.commitEntries(ENTRIES_PER_MEGABYTE, SECTION_BYTES);
+            }
+
+            cluster.startReplica(removed);
+            cluster.changeReplicas(cluster.getAddresses());
+            cluster.killReplica(cluster.awaitConvergence().address());
+            assertThat(cluster.awaitConvergence().stateMachine().getTimestamps())
+                    .hasSize(BACKLOG_MEGABYTES * ENTRIES_PER_MEGABYTE);
+        }
+    }
+
     /** Truncating the store directly prolongs the moment at which JRaft has checked an index that the store then lacks. */
     @Test
     void followerContinuesFromTheSnapshotIfItsNextEntryIsTruncatedDuringTheRead() throws IOException {

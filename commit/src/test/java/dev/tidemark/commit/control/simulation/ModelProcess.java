@@ -51,9 +51,10 @@ final class ModelProcess implements Transport, LocalReplica {
                 VoteRestriction.COMMIT_BARRIER,
                 _ -> raft == null ? CompletableFuture.failedFuture(CALL_FAILURE) : raft.commitBarrier());
         EntryId committedBeforeStart = cluster.getLastCommittedId();
+        long leaderTermBeforeStart = cluster.getLastLeaderTerm();
         gate.getAdmission().thenAccept(restriction -> {
             raft = new ModelRaft(this, restriction);
-            scheduleAction(0, () -> cluster.checkRestriction(this, committedBeforeStart));
+            scheduleAction(0, () -> cluster.checkRestriction(this, committedBeforeStart, leaderTermBeforeStart));
         });
         scheduleAction(0, this::runRound);
     }

@@ -127,6 +127,10 @@ final class SimulatedLog {
                 : committedEntries.getLast().id();
     }
 
+    long getLastLeaderTerm() {
+        return leadersByTerm.keySet().stream().reduce(0L, Math::max);
+    }
+
     void requireProgress(String description, BooleanSupplier condition) {
         if (!network.runUntil(condition, PROGRESS_TIMEOUT_MILLIS)) {
             throw new AssertionError("no progress: expected " + description + "\n" + describeProcesses());
@@ -165,7 +169,10 @@ final class SimulatedLog {
         requireCommitOnAll(listLogNodes());
     }
 
-    void checkRestriction(ModelProcess process, EntryId committedBeforeStart) {
+    void checkRestriction(ModelProcess process, EntryId committedBeforeStart, long leaderTermBeforeStart) {
+        assertThat(process.disk.state.term())
+                .as("the term of %s at its admission", process.getLocalAddress())
+                .isGreaterThanOrEqualTo(leaderTermBeforeStart);
         EntryId predecessor = new EntryId(committedBeforeStart.term(), committedBeforeStart.index() - 1);
         assertThat(committedBeforeStart.index() > 0 && process.gate.permitsVoteFor(predecessor))
                 .as(() -> process.getLocalAddress() + " may vote for a log without the committed "
