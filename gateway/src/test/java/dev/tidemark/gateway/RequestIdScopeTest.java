@@ -151,12 +151,53 @@ class RequestIdScopeTest extends GatewayFixture {
         assertThat(runScript("B1")).isEqualTo(opensRequest ? "E(25P01) Z(I)" : "C(INSERT 0 1) Z(I)");
     }
 
-    @Test
-    void failedAssignmentWhoseNameIsParameterOpensRequest() {
-        client.addParse("", "SELECT set_config($1, (1 % $2::int)::text, true)")
-                .addBind("", "", "tidemark.request_id", 0)
+    /** An error before the statements of {@code text} skips them, as messages of either protocol. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /* a */ SET /* b */ LOCAL tidemark.request_id = 'a'                            | true
+            SELECT '--', set_config(E'tidemark.request_id', 'a', true)                     | true
+            EXECUTE Assign ('a')                                                           | true
+            EXECUTE "Any setting" ('tidemark.request_id')                                  | true
+            BEGIN; COMMIT; SET tidemark.request_id = 'a'                                   | true
+            BEGIN; ROLLBACK AND NO CHAIN; SET tidemark.request_id = 'a'                    | true
+            EXECUTE "Any setting" ('application_name')                                     | false
+            /* a */ BEGIN; SET LOCAL tidemark.request_id = 'a'; COMMIT                     | false
+            BEGIN; COMMIT AND CHAIN; SET LOCAL tidemark.request_id = 'a'; COMMIT           | false
+            BEGIN; SAVEPOINT s; ROLLBACK TO s; SET LOCAL tidemark.request_id = 'a'; COMMIT | false
+            UPDATE t SET v = length(current_setting('tidemark.request_id'))                | false
+            SELECT 1 -- SET tidemark.request_id                                            | false
+            """)
+    void skippedAssignmentOpensRequestInAnySpelling(String text, boolean opensRequest) {
+        String expected = opensRequest ? "E(25P01) Z(I)" : "C(INSERT 0 1) Z(I)";
+        client.runQuery("PREPARE assign (text) AS SELECT set_config('tidemark.request_id', $1, true);"
+                + "PREPARE \"Any setting\" (text) AS SELECT set_config($1, 'a', true)");
+        assertThat(client.runPipeline(("SELECT missing_column;" + text).split(";", -1)))
+                .isEqualTo("E(42703) Z(I)");
+        assertThat(runScript("B1")).isEqualTo(expected);
+
+        client.runQuery("RESET tidemark.request_id");
+        assertThat(client.addParse("", "SELECT missing_column")
+                        .addMessage('Q', text)
+                        .sync())
+                .isEqualTo("E(42703) Z(I)");
+        assertThat(runScript("B2")).isEqualTo(expected);
+    }
+
+    /** The assignment fails at Execute, at Bind or at Parse, or an earlier error skips it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT 1              | (1 % $2::int)::text  | 0 | 22012
+            SELECT 1              | $2::int::text        | a | 22P02
+            SELECT 1              | concat($2, missing)  | a | 42703
+            SELECT missing_column | $2                   | a | 42703
+            """)
+    void failedAssignmentWhoseNameIsParameterOpensRequest(
+            String firstStatement, String idExpression, String parameter, String expectedState) {
+        client.addParse("", firstStatement)
+                .addParse("", "SELECT set_config($1, " + idExpression + ", true)")
+                .addBind("", "", "tidemark.request_id", parameter)
                 .addExecute("", 0);
-        assertThat(client.sync()).endsWith("E(22012) Z(I)");
+        assertThat(client.sync()).endsWith("E(" + expectedState + ") Z(I)");
         assertThat(runScript("B1")).isEqualTo("E(25P01) Z(I)");
     }
 

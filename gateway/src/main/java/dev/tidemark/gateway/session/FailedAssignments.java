@@ -1,40 +1,59 @@
 package dev.tidemark.gateway.session;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.base.Splitter;
-import dev.tidemark.core.Row;
 import dev.tidemark.gateway.settings.RequestScope;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.syntax.ParsedStatement;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a request when an error outside a block keeps an assignment of the request id from running, because the client may
- * already have sent the writes that the id was meant to name. It examines text, since such a statement may never be parsed.
- * For the session's thread only.
+ * already have sent the writes that the id was meant to name. It examines messages, since such a statement may never be parsed.
+ * In doubt it opens one, which costs the client a RESET. For the session's thread only.
  */
 final class FailedAssignments {
-    private static final Pattern ASSIGNMENT = Pattern.compile(
-            "\\bset(_config\\W++|\\s++((local|session)\\s++)?\"?)tidemark\\W++request_id\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern BEGIN = Pattern.compile("\\s*+(begin|start)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern LITERAL_OR_COMMENT = compilePattern("('[^']*+')|--[^\\n]*+|/\\*.*?(?:\\*/|\\z)");
+    private static final Pattern SET = compilePattern("^\\s*+set\\b|\\bset_config\\b");
+    private static final Pattern SETTING_NAME = compilePattern("\\btidemark\\W++request_id\\b");
+    private static final Pattern EXECUTE = compilePattern("\\s*+execute\\s*+(?:\"([^\"]++)|(\\w++))");
+    private static final Pattern BLOCK_START = compilePattern("\\s*+(begin|start)\\b");
+    private static final Pattern BLOCK_END =
+            compilePattern("\\s*+(commit|end|rollback|abort)\\b(?!.*\\b(to|and\\s++chain)\\b)");
 
     private final RequestScope scope;
+    private final StatementStore store;
     private String currentText = "";
-    private @Nullable Portal currentPortal;
+    private FrontendMessage.@Nullable Bind currentBind;
     private List<ParsedStatement> restOfQuery = List.of();
 
-    /** Whether the rest of the failed pipeline was meant to run inside a block. */
-    private boolean hasSkippedBegin;
+    /** Whether the next statement of the failed pipeline was meant to run inside a block. */
+    private boolean isInSkippedBlock;
 
-    FailedAssignments(RequestScope scope) {
+    FailedAssignments(RequestScope scope, StatementStore store) {
         this.scope = scope;
+        this.store = store;
     }
 
-    /** Records the statement that the current message prepares or binds. */
+    private static Pattern compilePattern(String regex) {
+        return Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    }
+
+    /** Records the statement that the current message prepares, binds or executes. */
     void setCurrentText(String text) {
         currentText = text;
+    }
+
+    void setCurrentBind(FrontendMessage.Bind bind) {
+        currentBind = bind;
     }
 
     /** Records the statements of a simple Query that have not run, starting with the one that is about to be planned. */
@@ -43,42 +62,80 @@ final class FailedAssignments {
         restOfQuery = statements;
     }
 
-    void setCurrentPortal(Portal portal) {
-        currentText = portal.getStatement().getVisibleText();
-        currentPortal = portal;
-    }
-
     /** Call it when a statement has run, and at the end of a pipeline. */
     void clearStatement() {
         currentText = "";
-        currentPortal = null;
+        currentBind = null;
         restOfQuery = List.of();
-        hasSkippedBegin = false;
+        isInSkippedBlock = false;
     }
 
+    /** Call it when the current message has failed outside a block. */
     void failCurrentStatement() {
-        if (currentPortal != null && isAssignmentByParameter(currentPortal)) {
-            scope.openRequest();
+        if (currentBind != null) {
+            skipParameters(currentBind);
         }
         skipText(currentText);
         restOfQuery.forEach(statement -> skipText(statement.text()));
     }
 
-    /** {@code text} has several statements if it is a Query with a syntax error. */
-    void skipText(String text) {
-        for (String statement : Splitter.on(';').split(text)) {
-            hasSkippedBegin |= BEGIN.matcher(statement).lookingAt();
-            if (!hasSkippedBegin && ASSIGNMENT.matcher(statement).find()) {
+    /** Call it for each message that an error outside a block makes the session skip. */
+    void skipMessage(FrontendMessage message) {
+        if (message instanceof FrontendMessage.Parse parse) {
+            skipText(parse.text());
+        } else if (message instanceof FrontendMessage.Query(String text)) {
+            skipText(text);
+        } else if (message instanceof FrontendMessage.Bind bind) {
+            // The stored unnamed statement may precede a skipped Parse.
+            skipText(bind.statementName().isEmpty() ? "" : findPreparedText(bind.statementName()));
+            skipParameters(bind);
+        }
+    }
+
+    private void skipText(String text) {
+        for (String statement : Splitter.on(';').split(removeComments(text))) {
+            if (isInSkippedBlock) {
+                isInSkippedBlock = !BLOCK_END.matcher(statement).lookingAt();
+            } else if (BLOCK_START.matcher(statement).lookingAt()) {
+                isInSkippedBlock = true;
+            } else if (isAssignment(findExecutedText(statement) + statement)) {
                 scope.openRequest();
             }
         }
     }
 
-    private static boolean isAssignmentByParameter(Portal portal) {
-        Row parameters = portal.getParameters();
-        return !portal.getPlan().settingChanges().isEmpty()
-                && IntStream.range(0, parameters.getWidth())
-                        .anyMatch(index -> parameters.get(index) instanceof String name
-                                && name.equalsIgnoreCase(Setting.REQUEST_ID.getKey()));
+    /** The name of the setting may be a parameter of {@code set_config}. */
+    private void skipParameters(FrontendMessage.Bind bind) {
+        String name = Setting.REQUEST_ID.getKey();
+        if (!isInSkippedBlock
+                && Arrays.stream(bind.parameters())
+                        .anyMatch(value -> value != null
+                                && value.length == name.length()
+                                && new String(value, US_ASCII).equalsIgnoreCase(name))) {
+            scope.openRequest();
+        }
+    }
+
+    private static String removeComments(String text) {
+        return LITERAL_OR_COMMENT.matcher(text).replaceAll("$1 ");
+    }
+
+    private static boolean isAssignment(String text) {
+        return SETTING_NAME.matcher(text).find() && SET.matcher(text).find();
+    }
+
+    /** Returns the text that {@code statement} runs if it is an EXECUTE, or an empty string. */
+    private String findExecutedText(String statement) {
+        Matcher execute = EXECUTE.matcher(statement);
+        if (!execute.lookingAt()) {
+            return "";
+        }
+        String name = Objects.requireNonNullElseGet(
+                execute.group(1), () -> execute.group(2).toLowerCase(Locale.ROOT));
+        return removeComments(findPreparedText(name)) + " ";
+    }
+
+    private String findPreparedText(String name) {
+        return store.findStatement(name) instanceof PreparedStatement statement ? statement.getVisibleText() : "";
     }
 }

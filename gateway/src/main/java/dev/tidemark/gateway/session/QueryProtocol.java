@@ -56,7 +56,7 @@ final class QueryProtocol {
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
-        this.assignments = new FailedAssignments(resources.settings().getRequestScope());
+        this.assignments = new FailedAssignments(resources.settings().getRequestScope(), store);
     }
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
@@ -101,6 +101,7 @@ final class QueryProtocol {
 
     void handleBind(FrontendMessage.Bind bind) {
         restartTimerAfterExecution();
+        assignments.setCurrentBind(bind);
         PreparedStatement statement = store.getStatement(bind.statementName());
         assignments.setCurrentText(statement.getVisibleText());
         resources.settings().getRequestScope().bindStatement(statement.getVisibleText());
@@ -167,7 +168,7 @@ final class QueryProtocol {
     }
 
     private void executePortal(Portal portal, int maxRowCount, Position position) {
-        assignments.setCurrentPortal(portal);
+        assignments.setCurrentText(portal.getStatement().getVisibleText());
         executor.executePortal(portal, maxRowCount, position);
         assignments.clearStatement();
         isTimerOfExecutedStatement = true;
@@ -180,13 +181,7 @@ final class QueryProtocol {
 
     /** Call it for each message that an error outside a block makes the session skip. */
     void skipMessage(FrontendMessage message) {
-        if (message instanceof FrontendMessage.Parse parse) {
-            assignments.skipText(parse.text());
-        } else if (message instanceof FrontendMessage.Bind bind
-                && !bind.statementName().isEmpty()
-                && store.findStatement(bind.statementName()) instanceof PreparedStatement statement) {
-            assignments.skipText(statement.getVisibleText());
-        }
+        assignments.skipMessage(message);
     }
 
     /** The next statement is planned under its own timeout, which the previous one may have changed or used up. */
