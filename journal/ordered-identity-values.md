@@ -20,7 +20,7 @@ Only the last was built; the others were rejected by reasoning.
 - **Counts are exact where they are known:** the rows of the operator's batch, and the later statements of a pipeline. From its ninth call on, a statement asks for an eighth of what it has used.
 - **Unused values are not returned.** A repeated return could rewind the counter past values that were handed out in between.
 - **`SET CACHE 1` is checked when a transaction adopts a newer catalog.** The plan does not hold the cache size, so a gateway that had missed the DDL would otherwise commit a cached value.
-- A leader reserves 32 to 65,536 values ahead, and starts the next reservation when half are left, so that a steady load never waits for the log.
+- A leader reserves 32 to 65,536 values ahead, [in proportion to those used](bug-restart-exhausts-smallserial.md), and starts the next reservation when half are left, so that a steady load never waits for the log.
 
 ## Cost
 

@@ -25,6 +25,11 @@ public final class SequenceAllocator {
 
     private static final int MAX_RESERVATION_SIZE = 65_536;
 
+    /** A larger reservation is at most the number of earlier values divided by {@link #GROWTH_DIVISOR}, which bounds the relative gap. */
+    private static final int MAX_INITIAL_RESERVATION_SIZE = 256;
+
+    private static final int GROWTH_DIVISOR = 8;
+
     /** A reservation that is used within this time is followed by one of twice the size. */
     private static final long BUSY_RESERVATION_MICROS = 250_000;
 
@@ -92,7 +97,7 @@ public final class SequenceAllocator {
         counter.reservationSize = Math.clamp(
                 isBusy ? 2L * counter.reservationSize : counter.reservationSize / 2,
                 MIN_RESERVATION_SIZE,
-                MAX_RESERVATION_SIZE);
+                Math.clamp(counter.nextValue / GROWTH_DIVISOR, MAX_INITIAL_RESERVATION_SIZE, MAX_RESERVATION_SIZE));
         int count = Math.addExact(requiredCount, counter.reservationSize);
         CompletableFuture<Empty> reservation = new CompletableFuture<>();
         counter.pendingReservation = reservation;
