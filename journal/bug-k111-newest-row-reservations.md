@@ -10,7 +10,7 @@ the first rows of a descending order.
 
 **Fix.** Such a reservation that lasts over 50 ms and defers a row that enters it is charged to a token bucket of its table and order.
 
-**Open.** Shorter ones stay unlimited, like those of keys, so each insert can wait 50 ms. Four sessions took 87 of them per second, and the inserts' median
+**What remained in 0.4.0.** Shorter ones stayed unlimited, like those of keys, so each insert can wait 50 ms. Four sessions took 87 of them per second, and the inserts' median
 latency was 10.7 ms, against 11.7 ms beside a folded statement.
 
 **Failed attempt.** We charged the short ones too, unless the selection was a list of keys. It gave the inserts little, and made statements wait
@@ -21,8 +21,9 @@ for half a minute, as in [K112](bug-k112-view-with-several-maxima.md), so it was
 | 200 sessions copy the newest row | 7.8 s, and a timeout at 30 s | 17 and 13 ms |
 | 20 sessions append a row computed from the newest (with K112's limiter of retries) | 0.6 and 6.2 s | 16 and 10 ms |
 
-Statements of the first kind could share a reservation, which was not built. Those of the second conflict with each other, so they cannot.
+**Second fix.** Statements of the first kind now [share a reservation](reservations.md), so the short ones are charged too. Those of the second conflict with each other, and get 5% of
+the time while they defer inserts.
 
 **Cost.** Slow statements of that kind queue under ingest: one ran 7 times in 10 s instead of 29.
 
-**Test.** `CommitScenarioTest.slowWritesThatReadTheNewestRowLeaveMostTimeToInserts`. Its sibling for fast writes is expected to fail.
+**Test.** `CommitScenarioTest.writesThatReadTheNewestRowLeaveMostTimeToInserts`.

@@ -69,3 +69,5 @@ only the rows that it returned, and only until a fast reply, which proves the re
 ## Found by the independent tester
 
 - A clause reached the rows of WITH queries, and `OF` reached subqueries whose columns were computed. The binder now notes FROM items, instead of inferring them from the fields.
+- After a holder of several rows ended, waiters resumed row by row, so a younger waiter of one row took another from an older one. Two alternating sweeps starved a locker for 11 to 26 s. The oldest of all now resumes first.
+- An autocommit claim with a locking subquery made 4 claims in 15 s beside workers that made 1,465. It may not skip, so this remains, and the manual says not to mix the two.

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * @param <W> what the caller needs to resume a wait
  */
 final class LockTable<W> {
+    private static final Comparator<Wait<?>> WAIT_ORDER = Comparator.<Wait<?>>comparingLong(Wait::startTimestamp)
+            .thenComparingLong(Wait::ownerId)
+            .thenComparingLong(wait -> wait.lock().id());
+
     private final long leaseMicros;
 
     /** In ascending order of their deadlines. */
@@ -41,8 +44,8 @@ final class LockTable<W> {
     /** The oldest owner is first. */
     private final Map<Long, TreeSet<Wait<W>>> waitsByLockId = new HashMap<>();
 
-    /** The lock ids that have waits, and of which a grant has ended since {@link #pollUnblockedWait} last examined them. */
-    private final LinkedHashSet<Long> releasedIds = new LinkedHashSet<>();
+    /** For each lock id of which a grant has ended, the oldest wait that {@link #pollUnblockedWait} has not examined since. */
+    private final TreeSet<Wait<W>> unexaminedWaits = new TreeSet<>(WAIT_ORDER);
 
     private int grantCount;
 
@@ -162,12 +165,7 @@ final class LockTable<W> {
         }
         Wait<W> wait = new Wait<>(ownerId, getOwner(ownerId).startTimestamp, lock, deadlineMicros, waiter);
         Verify.verify(waitsByOwnerId.put(ownerId, wait) == null, "owner %s is already waiting", ownerId);
-        waitsByLockId
-                .computeIfAbsent(
-                        lock.id(),
-                        _ -> new TreeSet<>(Comparator.<Wait<W>>comparingLong(Wait::startTimestamp)
-                                .thenComparingLong(Wait::ownerId)))
-                .add(wait);
+        waitsByLockId.computeIfAbsent(lock.id(), _ -> new TreeSet<>(WAIT_ORDER)).add(wait);
         return true;
     }
 
@@ -190,13 +188,14 @@ final class LockTable<W> {
     /** Ends the oldest wait for a lock that has become available, and returns its waiter, or null if there is none. */
     @Nullable
     W pollUnblockedWait() {
-        for (; !releasedIds.isEmpty(); releasedIds.removeFirst()) {
-            if (waitsByLockId.get(releasedIds.getFirst()) instanceof TreeSet<Wait<W>> waits) {
-                for (Wait<W> wait : waits) {
-                    if (!isBlocked(wait.ownerId(), wait.lock())) {
-                        return removeWait(wait.ownerId());
-                    }
-                }
+        while (unexaminedWaits.pollFirst() instanceof Wait<W> wait) {
+            if (waitsByLockId.get(wait.lock().id()) instanceof TreeSet<Wait<W>> waits
+                    && waits.higher(wait) instanceof Wait<W> next) {
+                unexaminedWaits.add(next);
+            }
+            if (waitsByOwnerId.get(wait.ownerId()) instanceof Wait<W> current
+                    && !isBlocked(current.ownerId(), current.lock())) {
+                return removeWait(wait.ownerId());
             }
         }
         return null;
@@ -247,8 +246,8 @@ final class LockTable<W> {
             grantCountsByTableId.remove(grant.tableId());
         }
         grantCount--;
-        if (waitsByLockId.containsKey(lockId)) {
-            releasedIds.add(lockId);
+        if (waitsByLockId.get(lockId) instanceof TreeSet<Wait<W>> waits) {
+            unexaminedWaits.add(waits.first());
         }
     }
 
