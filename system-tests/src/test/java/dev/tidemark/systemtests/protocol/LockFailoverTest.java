@@ -32,6 +32,26 @@ class LockFailoverTest extends ProtocolFixture {
     }
 
     @Test
+    void nextLeaderKnowsTheLockThatCommittedWhileAGatewayWasPaused() throws Exception {
+        int leaderId = cluster.getLeaderId();
+        int gatewayId = leaderId % NODE_COUNT + 1;
+        try (WireClient overlapping = connect(gatewayId);
+                WireClient waiter = connect(leaderId)) {
+            assertThat(overlapping.runQuery(formatLock(0))).endsWith("Z(T)");
+            cluster.pauseNode(gatewayId);
+            try {
+                assertThat(waiter.runQuery(formatLock(0) + "COMMIT")).endsWith("C(COMMIT) Z(I)");
+            } finally {
+                cluster.resumeNode(gatewayId);
+            }
+
+            restartNode(leaderId);
+
+            assertThat(overlapping.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+        }
+    }
+
+    @Test
     void lockEndsWithItsGateway() throws Exception {
         int leaderId = cluster.getLeaderId();
         int gatewayId = leaderId % NODE_COUNT + 1;
