@@ -25,7 +25,8 @@ public final class DiskPolicy {
     private final Group<SharedVolume> logVolumes;
     private final List<Group<Integer>> partitionHosts = new ArrayList<>();
 
-    // The components of WorkerUsage for one replica, on the worker whose replicas are the largest.
+    // The components of WorkerUsage for one replica, on the worker whose replicas are the largest. A copy includes the
+    // history.
     private long partitionBytes;
     private long partitionTableBytes;
     private long mergeBytes;
@@ -114,7 +115,9 @@ public final class DiskPolicy {
     }
 
     private void recordPartitionSize(WorkerUsage usage) {
-        partitionBytes = Math.max(partitionBytes, usage.storedBytes() / Math.max(1, usage.replicaCount()));
+        partitionBytes = Math.max(
+                partitionBytes,
+                (usage.storedBytes() + usage.history().getByteCount()) / Math.max(1, usage.replicaCount()));
         partitionTableBytes = Math.max(partitionTableBytes, usage.tableBytes() / Math.max(1, usage.replicaCount()));
         mergeBytes = Math.max(mergeBytes, usage.mergeBytes());
     }

@@ -20,18 +20,18 @@ public record Watermarks(long totalBytes) {
         return getMarginBytes() + mergeBytes + Math.min(tableBytes, MAX_DELETION_SPACE_BYTES);
     }
 
-    /** Returns the watermark of updates and of index builds. It absorbs the writes that were admitted before their size was reported. */
+    /** Returns the watermark of updates. It absorbs the writes that were admitted before their size was reported. */
     public long getMarginBytes() {
         return Math.min(totalBytes / 8, MAX_MARGIN_BYTES);
     }
 
     public long getStagedDeletionBytes(long mergeBytes) {
-        return getSpillBytes() + mergeBytes;
+        return getMarginBytes() / 2 + mergeBytes;
     }
 
-    /** Returns the watermark of the temporary files of statements. */
-    public long getSpillBytes() {
-        return getMarginBytes() / 2;
+    /** Returns the watermark of a statement's temporary file of {@code fileBytes}. A large one stops before it makes the cluster refuse writes. */
+    public long getSpillBytes(long fileBytes) {
+        return getMarginBytes() / 2 + Math.min(fileBytes, getGrowthBytes(0, Long.MAX_VALUE));
     }
 
     /** Returns the watermark of small deletions, below which a running node releases half of its reserve file. */

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.disk.Volume;
+import dev.tidemark.core.disk.Watermarks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -26,7 +27,7 @@ final class SpillFile implements AutoCloseable {
     private final FileChannel channel;
     private final Volume volume = Volume.ofFileSystem(Path.of(System.getProperty("java.io.tmpdir")));
     /** The file system may also hold the node's data. */
-    private final long minFreeBytes = volume.getWatermarks().getSpillBytes();
+    private final Watermarks watermarks = volume.getWatermarks();
 
     private final AtomicLong sizeBytes = new AtomicLong();
 
@@ -51,7 +52,7 @@ final class SpillFile implements AutoCloseable {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a sort, join, aggregate or result needs more than " + (MAX_FILE_BYTES >> 30) + " GiB of disk");
         }
-        if (volume.getFreeBytes() - length < minFreeBytes) {
+        if (volume.getFreeBytes() - length < watermarks.getSpillBytes(offset + length)) {
             throw SqlError.of(SqlState.DISK_FULL, "not enough disk space for the temporary file of a statement")
                     .withHint("Free space in the gateway's java.io.tmpdir, or sort, join or return fewer rows.")
                     .toException();

@@ -33,6 +33,7 @@ public final class Keyspace {
     private volatile Coverage coverage;
     private volatile boolean dropped;
     private volatile long rebuildRoomBytes = Long.MAX_VALUE;
+    private volatile long rebuildNanos;
     private final DeletedRanges deletedRanges = new DeletedRanges(false);
     private final DeletedRanges deletedTails = new DeletedRanges(true);
 
@@ -197,7 +198,9 @@ public final class Keyspace {
 
     /** Returns whether the keyspace was abandoned for lack of disk space, and a new one would now fit. */
     public boolean isRebuildDue() {
-        return coverage.isAbandoned() && directory.getSpace().getRoomBytes() >= rebuildRoomBytes;
+        return coverage.isAbandoned()
+                && System.nanoTime() - rebuildNanos >= 0
+                && directory.getSpace().getRoomBytes() >= rebuildRoomBytes;
     }
 
     /**
@@ -205,7 +208,8 @@ public final class Keyspace {
      *
      * @param requiredRoomBytes the {@link DiskSpace#getRoomBytes} with which a new build may succeed, or {@link Long#MAX_VALUE}
      */
-    public synchronized void abandon(long requiredRoomBytes) {
+    public synchronized void abandon(long requiredRoomBytes, long rebuildDelayNanos) {
+        rebuildNanos = System.nanoTime() + rebuildDelayNanos;
         rebuildRoomBytes = requiredRoomBytes;
         coverage = Coverage.ABANDONED;
     }

@@ -42,6 +42,8 @@ public final class DerivedKeyspaceBuilder {
     private static final long MIN_GUARDED_BYTES = 1 << 20;
     /** A build that has stopped for lack of disk space is repeated once there is room for this many times its output. */
     private static final int REBUILD_ROOM_FACTOR = 4;
+    /** It also waits this many times its duration, because concurrent builds can keep taking the space from each other. */
+    private static final int REBUILD_DELAY_FACTOR = 10;
 
     private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(200);
 
@@ -50,7 +52,9 @@ public final class DerivedKeyspaceBuilder {
     private final DerivedKeyspace target;
     private final DeltaSorter deltas;
     private final ByteWriter batch = new ByteWriter(0);
+    private final long startNanos = System.nanoTime();
     private long rebuildRoomBytes = Long.MAX_VALUE;
+    private boolean isCatchUp;
     private boolean isStopped;
 
     public DerivedKeyspaceBuilder(RunDirectory directory, StoredTable table, DerivedKeyspace target) {
@@ -77,6 +81,7 @@ public final class DerivedKeyspaceBuilder {
 
     /** Adds the changes in {@code range}, which the history must retain. */
     public void catchUp(Coverage.TimestampRange range) {
+        isCatchUp = true;
         try (RetainedLayers history = table.getHistory().keyspace().retainLayers()) {
             if (history == null) {
                 return;
@@ -142,19 +147,20 @@ public final class DerivedKeyspaceBuilder {
         return !isStopped;
     }
 
-    /** Merging the layer will need as much space again. */
+    /** Merging the layer will need as much space again. A catch-up may go below the watermark of growth, because stopping it loses the whole keyspace. */
     private boolean isDiskScarce() {
         long outputBytes = deltas.getByteCount();
         DiskSpace space = directory.getSpace();
-        return outputBytes >= MIN_GUARDED_BYTES
-                && space.getFreeBytes() < outputBytes + space.getWatermarks().getMarginBytes();
+        long roomBytes =
+                isCatchUp ? space.getFreeBytes() - space.getWatermarks().getMarginBytes() : space.getRoomBytes();
+        return outputBytes >= MIN_GUARDED_BYTES && roomBytes < outputBytes;
     }
 
     private void finishLayer(Consumer<List<Run>> consumer) {
         deriveBatch();
         if (isStopped) {
             deltas.discardRuns();
-            target.getKeyspace().abandon(rebuildRoomBytes);
+            target.getKeyspace().abandon(rebuildRoomBytes, REBUILD_DELAY_FACTOR * (System.nanoTime() - startNanos));
         } else {
             consumer.accept(deltas.finishRuns());
         }

@@ -16,8 +16,10 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,9 +109,11 @@ class ReplicaSpaceTest {
         assertThat(getIndex().getCoverage().isAbandoned()).isTrue();
 
         replica.getVolume().setFreeBytes(TestVolume.UNLIMITED_BYTES);
-        long timestamp = applyEntry(ControlRecord.RetentionAdvanced.ofHistory(0));
-
-        waitUntil(() -> getIndex().getCoverage().contains(timestamp));
+        // The delay is a multiple of the duration of the first build, which depends on the load of the machine.
+        Awaitility.await().atMost(Duration.ofMinutes(5)).pollInSameThread().until(() -> {
+            long timestamp = applyEntry(ControlRecord.RetentionAdvanced.ofHistory(0));
+            return getIndex().getCoverage().contains(timestamp);
+        });
         assertThat(getIndex().getLayers().stream()
                         .mapToLong(Layer::getEntryCount)
                         .sum())
