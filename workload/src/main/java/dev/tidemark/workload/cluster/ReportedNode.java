@@ -22,6 +22,11 @@ public record ReportedNode(
         return roles.contains(role);
     }
 
+    /** Returns whether the node serves, and reports no shortage of disk space. */
+    public boolean isHealthy() {
+        return hasState("serving") && detail.isEmpty();
+    }
+
     public boolean hasState(String expectedState) {
         return state.equals(expectedState);
     }

@@ -247,7 +247,7 @@ public final class FaultRunner {
         for (List<String> restartableIds = faultedIds; ; restartableIds = List.of()) {
             long commitCount = stalls.getCommitCount();
             nodes = cluster.readNodes();
-            if (nodes.stream().allMatch(node -> node.hasState("serving")) && stalls.getCommitCount() > commitCount) {
+            if (nodes.stream().allMatch(ReportedNode::isHealthy) && stalls.getCommitCount() > commitCount) {
                 return;
             }
             if (!restartNodes(restartableIds)) {
@@ -258,7 +258,7 @@ public final class FaultRunner {
                         "no_recovery",
                         "expected every node to serve and writes to commit within %s; the node logs have thread dumps, and these nodes do not serve: %s",
                         RECOVERY_TIMEOUT,
-                        nodes.stream().filter(node -> !node.hasState("serving")).toList());
+                        nodes.stream().filter(node -> !node.isHealthy()).toList());
                 cluster.dumpThreads(nodes);
                 return;
             }

@@ -254,7 +254,8 @@ final class HistorySession implements AutoCloseable {
         Duration startServingTime = run.stalls().getServingTime();
         Multiset<String> endings = TreeMultiset.create();
         while (!sendOperation(operation)) {
-            if (isAnswered || operation.kind().isStepwise()) {
+            // Full disks are no conflict. The recovery from that fault checks that the refusals end.
+            if (isAnswered || operation.kind().isStepwise() || lastEnding.equals("53100")) {
                 return false;
             }
             endings.add(lastEnding);
