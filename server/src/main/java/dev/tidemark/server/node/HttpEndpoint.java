@@ -27,12 +27,12 @@ final class HttpEndpoint implements AutoCloseable {
         server.createContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, registry.scrape()));
         server.createContext("/health", exchange -> {
             NodeStatus status = statusSupplier.get();
+            boolean isServing = status.state() == NodeStatus.State.SERVING;
             sendText(
                     exchange,
-                    status.state() == NodeStatus.State.SERVING
-                            ? HttpURLConnection.HTTP_OK
-                            : HttpURLConnection.HTTP_UNAVAILABLE,
-                    status.state().getLabel() + (status.detail().isEmpty() ? "" : ": " + status.detail()) + "\n");
+                    isServing ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+                    status.state().getLabel() + (isServing || status.detail().isEmpty() ? "" : ": " + status.detail())
+                            + "\n");
         });
         server.start();
     }
