@@ -7,6 +7,7 @@ import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -28,12 +29,13 @@ import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.HistoryHold;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
+import dev.tidemark.gateway.coordinator.PendingTransaction;
 import dev.tidemark.gateway.coordinator.Progress;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
-import dev.tidemark.gateway.coordinator.Step;
 import dev.tidemark.gateway.coordinator.Transaction;
 import dev.tidemark.gateway.coordinator.TransactionOptions;
+import dev.tidemark.gateway.coordinator.WriteOptions;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
@@ -140,7 +142,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         }
         catalog = newCatalog;
         cachedCatalog = newCatalog;
-        return new CommitReport(List.of(), 0, List.of(clock.get()), null, 0, STATISTICS);
+        return new CommitReport(List.of(), List.of(clock.get()), null, 0, STATISTICS);
     }
 
     @Override
@@ -266,25 +268,28 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         }
 
         @Override
-        public StatementResult bufferWrite(
-                Statement statement, TransactionId.Request requestId, Cancellation cancellation) {
+        public StatementResult bufferWrite(Statement statement, WriteOptions writeOptions, Cancellation cancellation) {
             bufferCount.incrementAndGet();
             evaluated.add(evaluateStatement(statement, null, cancellation));
             return evaluated.getLast().result();
         }
 
         @Override
-        public CommitReport commit(List<Step> steps, TransactionId lastId, Cancellation cancellation) {
+        public CommitReport commit(
+                List<PendingTransaction> transactions,
+                List<OutcomeSignature.UndoneWrite> unorderedWrites,
+                Cancellation cancellation) {
             roundCount.incrementAndGet();
             int committedCount = 0;
             SqlError error = null;
             try {
-                for (Step step : steps) {
-                    evaluated.add(evaluateStatement(step.statement(), step.transactionId(), cancellation));
-                    committedCount = step.commitPoint() ? evaluated.size() : committedCount;
+                for (PendingTransaction transaction : transactions) {
+                    transaction
+                            .statements()
+                            .forEach(statement -> evaluated.add(evaluateStatement(statement, null, cancellation)));
+                    endTransaction(transaction.id());
+                    committedCount = transaction.isCommitPoint() ? evaluated.size() : committedCount;
                 }
-                endBufferedTransaction(lastId);
-                committedCount = evaluated.size();
             } catch (SqlException e) {
                 error = e.getError();
             }
@@ -297,12 +302,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
             List<Long> timestamps = recordCommits(evaluated.subList(0, committedCount));
             long errorTimestamp = error != null && error.state() == SqlState.DIVISION_BY_ZERO ? clock.get() : 0;
             return new CommitReport(
-                    Lists.transform(evaluated, Evaluated::result),
-                    committedCount,
-                    timestamps,
-                    error,
-                    errorTimestamp,
-                    STATISTICS);
+                    Lists.transform(evaluated, Evaluated::result), timestamps, error, errorTimestamp, STATISTICS);
         }
 
         private List<Long> recordCommits(List<Evaluated> committed) {
@@ -350,14 +350,8 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         }
 
         @Override
-        public void prefetchKeys(List<Statement> statements, Cancellation cancellation) {}
-
-        @Override
         public void recordPlanningError(
                 SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {}
-
-        @Override
-        public void enableAtomicMode() {}
 
         @Override
         public Statement lockRows(Statement statement, Cancellation cancellation) {
@@ -367,8 +361,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         @Override
         public void releaseLocks() {}
 
-        @Override
-        public void endBufferedTransaction(TransactionId id) {
+        private void endTransaction(TransactionId id) {
             Evaluated last = evaluated.removeLast();
             evaluated.add(new Evaluated(last.key(), last.result(), id));
         }

@@ -4,7 +4,6 @@ import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
-import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
@@ -109,45 +108,23 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public Transaction beginTransaction(TransactionOptions options) {
-        return new ResubmittableTransaction(services, options);
+        return new ClusterTransaction(new TransactionState(services, options));
+    }
+
+    @Override
+    public ClusterExecution beginDirectExecution(TransactionOptions options) {
+        return new DirectExecution(new TransactionState(services, options));
     }
 
     @Override
     public @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
-        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
-        CatalogChange change = planned.rebaseOnto(clusterSnapshot.catalog()).orElse(null);
-        if (change == null) {
-            return null;
-        }
-        TransactionState state =
-                new TransactionState(services, new TransactionOptions(null, null, Long.MAX_VALUE, false, (name, _) -> {
+        try (TransactionState state =
+                new TransactionState(services, new TransactionOptions(null, null, Long.MAX_VALUE, (name, _) -> {
                     throw SqlException.createUnsupported("reading " + name + " in DDL");
-                }));
-        state.setCancellation(cancellation);
-        RoundResult result;
-        try (MemoryContext _ = state.getLimits().memory();
-                Workspace workspace = new Workspace(services, state, clusterSnapshot, false)) {
-            change.writes().forEach(workspace::add);
-            result = new CommitRound(
-                            services,
-                            state,
-                            workspace,
-                            List.of(new CommitRequest.Boundary(change.writes().size(), change.id(), true)),
-                            change)
-                    .run();
-        } catch (Workspace.PlanChangedException e) {
-            return null;
+                }))) {
+            state.setCancellation(cancellation);
+            return CatalogCommit.commitChange(state, planned);
         }
-        if (result.error() == null) {
-            services.snapshots().tryRefresh();
-        }
-        return new CommitReport(
-                result.results(),
-                result.committedStatementCount(),
-                result.timestamps(),
-                result.error(),
-                result.errorTimestamp(),
-                state.getProgress().statistics());
     }
 
     @Override

@@ -55,18 +55,17 @@ final class CommitRound {
     private boolean holdsReservation;
 
     CommitRound(
-            Services services,
             TransactionState state,
             Workspace workspace,
             List<Boundary> boundaries,
             @Nullable CatalogChange catalogChange) {
-        this.services = services;
+        services = state.getServices();
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
         this.catalogChange = catalogChange;
         outcomes = new RecordedOutcomes(
-                services, state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
+                state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
         long ownerId = services.platform().generateRandom();
         reservations = new ReservationPolicy(ownerId);
@@ -76,11 +75,11 @@ final class CommitRound {
     }
 
     /**
-     * Runs until the round has a result.
+     * Runs until the round has a result. Even without an error, that may cover only the first transactions; the rest need another round.
      *
      * @throws SqlException 40003 if the outcome is unknown; any other exception means that nothing was written
      */
-    RoundResult run() {
+    CommitReport run() {
         long catalogVersion = live.getCatalog().version();
         try (lease) {
             return evaluateAndCommit();
@@ -89,13 +88,13 @@ final class CommitRound {
             if (catalogChange != null
                     && e.getState() == SqlState.UNDEFINED_TABLE
                     && refreshSnapshot().catalog().version() != catalogVersion) {
-                throw new Workspace.PlanChangedException();
+                throw new PlanChangedException();
             }
             throw e;
         }
     }
 
-    private RoundResult evaluateAndCommit() {
+    private CommitReport evaluateAndCommit() {
         state.setPhase(Progress.Phase.READING);
         live.markComplete();
         // A round with more transactions than these two stays small.
@@ -103,7 +102,7 @@ final class CommitRound {
             live.markSecondTransaction(boundaries.getFirst().endIndex());
         }
         if (mayScan()) {
-            RoundResult recorded = outcomes.replayIfRecorded(outcomes.startRead());
+            CommitReport recorded = outcomes.replayIfRecorded(outcomes.startRead());
             if (recorded != null) {
                 return recorded;
             }
@@ -113,7 +112,7 @@ final class CommitRound {
             live.prefetchReads();
             // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
             live.evaluateStatements();
-            RoundResult result = outcomes.replayIfRecorded(recordedOutcomes);
+            CommitReport result = outcomes.replayIfRecorded(recordedOutcomes);
             result = result != null || live.isSmall() ? result : prepareLargeTransaction();
             result = result == null ? attemptCommit() : result;
             if (result != null) {
@@ -136,7 +135,7 @@ final class CommitRound {
      * Brings a transaction that the sequencer cannot evaluate close to the end of the log. Returns a result if it fails
      * there: a failure at a timestamp from after its arrival is as valid as a read, and needs no place in the log.
      */
-    private @Nullable RoundResult prepareLargeTransaction() {
+    private @Nullable CommitReport prepareLargeTransaction() {
         if (RequestBuilder.isLinear(live)) {
             live.startStaging();
         }
@@ -165,16 +164,16 @@ final class CommitRound {
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
             previousDurationNanos = durationNanos;
         }
-        RoundResult recorded =
+        CommitReport recorded =
                 live.getTimestamp() == checkedTimestamp ? null : outcomes.replayIfRecorded(outcomes.startRead());
         if (recorded != null || live.getError() == null) {
             return recorded;
         }
-        return new RoundResult(Results.takeSucceeded(live), 0, List.of(), live.getError(), live.getTimestamp());
+        return new CommitReport(Results.takeSucceeded(live), List.of(), live.getError(), live.getTimestamp());
     }
 
     /** Returns the result, or null after catching up for another attempt. */
-    private @Nullable RoundResult attemptCommit() {
+    private @Nullable CommitReport attemptCommit() {
         RowLocks locks = requiredLocks.describeLocks();
         QueueHead head = requiredLocks.listsRows()
                 ? null
@@ -214,7 +213,7 @@ final class CommitRound {
                     // The request keeps its read timestamp, because further DDL could arrive during every catch-up.
                     workspace.moveTo(refreshSnapshot().withTimestamp(live.getTimestamp()));
                     // A new catalog version also announces the markers of purged outcomes.
-                    if (outcomes.replayIfRecorded(outcomes.startRead()) instanceof RoundResult recorded) {
+                    if (outcomes.replayIfRecorded(outcomes.startRead()) instanceof CommitReport recorded) {
                         return recorded;
                     }
                     head = live.findOnlyHint() == null ? null : head;
@@ -223,7 +222,7 @@ final class CommitRound {
                 }
                 case SequencerResponse.Refused(SqlError error) -> throw error.toException();
                 case SequencerResponse.Indeterminate _ -> {
-                    RoundResult result = outcomes.resolveAttempt();
+                    CommitReport result = outcomes.resolveAttempt();
                     if (result != null) {
                         return result;
                     }
@@ -316,7 +315,7 @@ final class CommitRound {
         workspace.moveTo(refreshSnapshot());
     }
 
-    private RoundResult createResult(SequencerResponse.Committed committed) {
+    private CommitReport createResult(SequencerResponse.Committed committed) {
         SequencerResponse.Folded folded = committed.folded();
         List<StatementResult> results = new ArrayList<>();
         if (folded == null) {
@@ -343,24 +342,14 @@ final class CommitRound {
                     .observeCommit(committed.lastTimestamp(), live.getCatalog().version());
         }
         SqlError error = folded == null ? live.getError() : folded.error();
-        int committedStatementCount = committed.timestamps().isEmpty()
-                ? 0
-                : boundaries.get(committed.timestamps().size() - 1).endIndex();
-        return new RoundResult(
-                results,
-                committedStatementCount,
-                committed.timestamps(),
-                error,
-                error == null ? 0 : committed.lastTimestamp());
+        return new CommitReport(results, committed.timestamps(), error, error == null ? 0 : committed.lastTimestamp());
     }
 
     /** Returns the latest snapshot, and rebases the round's own change onto its catalog. */
     private ClusterSnapshot refreshSnapshot() {
         ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(state.getCancellation());
         if (catalogChange != null) {
-            catalogChange = catalogChange
-                    .rebaseOnto(clusterSnapshot.catalog())
-                    .orElseThrow(Workspace.PlanChangedException::new);
+            catalogChange = catalogChange.rebaseOnto(clusterSnapshot.catalog()).orElseThrow(PlanChangedException::new);
         }
         return clusterSnapshot;
     }

@@ -32,6 +32,11 @@ public interface Coordinator {
 
     Transaction beginTransaction(TransactionOptions options);
 
+    /** Begins one query, or one commit of statements that have not been answered, for less than a transaction costs. */
+    default ClusterExecution beginDirectExecution(TransactionOptions options) {
+        return beginTransaction(options);
+    }
+
     /**
      * Replaces the catalog, atomically with {@code writes}, which is planned against the catalog before the change.
      *

@@ -8,11 +8,9 @@ import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.SequencerResponse;
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.LockPlan;
@@ -40,7 +38,8 @@ final class LockAcquisition {
                     "could not serialize access: a row to lock has changed, and an open cursor or DDL prevents a later snapshot")
             .withHint("Retry the transaction.");
 
-    private final Host host;
+    private final TransactionSnapshot snapshot;
+    private final SnapshotQueries queries;
     private final TransactionLocks locks;
     private final Statement statement;
     private final LockingClauses clauses;
@@ -58,27 +57,15 @@ final class LockAcquisition {
     private long spareCount;
     private boolean mayReadSpareRows = true;
 
-    /** The transaction of the statement. */
-    interface Host {
-        /** Returns the workspace, with exactly the answered statements evaluated. */
-        Workspace openAnsweredWorkspace();
-
-        /** Returns the index of the first statement of the workspace that {@code statement} does not see. */
-        int findReadIndex(Statement statement);
-
-        /**
-         * Moves the snapshot to the latest timestamp, or returns false if it cannot.
-         *
-         * @throws SqlException 40001 if an earlier result does not hold there
-         */
-        boolean tryAdvanceSnapshot();
-
-        UpdateCursor executeQuery(Statement statement, Cancellation cancellation);
-    }
-
     /** {@code isSnapshotCurrent} is whether the transaction takes its snapshot during this statement. */
-    LockAcquisition(Host host, TransactionLocks locks, Statement statement, boolean isSnapshotCurrent) {
-        this.host = host;
+    LockAcquisition(
+            TransactionSnapshot snapshot,
+            SnapshotQueries queries,
+            TransactionLocks locks,
+            Statement statement,
+            boolean isSnapshotCurrent) {
+        this.snapshot = snapshot;
+        this.queries = queries;
         this.locks = locks;
         this.statement = statement;
         this.isSnapshotCurrent = isSnapshotCurrent;
@@ -91,7 +78,7 @@ final class LockAcquisition {
     Statement lockRows() {
         try {
             for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
-                if (tryLockRows(host.openAnsweredWorkspace())) {
+                if (tryLockRows(snapshot.openAnsweredWorkspace())) {
                     return statement.withLocking(context, null);
                 }
             }
@@ -168,7 +155,7 @@ final class LockAcquisition {
         try {
             return LockCandidates.read(
                     workspace,
-                    host.findReadIndex(statement),
+                    snapshot.findReadIndex(statement),
                     plan,
                     lock.bindParameters(context, skipped, maxCount),
                     maxCount);
@@ -224,7 +211,7 @@ final class LockAcquisition {
         if (changedLocks.isEmpty()) {
             return true;
         }
-        if (host.tryAdvanceSnapshot()) {
+        if (snapshot.tryAdvanceSnapshot()) {
             isSnapshotCurrent = true;
             return false;
         }
@@ -241,7 +228,7 @@ final class LockAcquisition {
     private void validateCandidates(Workspace workspace, int planIndex) {
         Statement query = new Statement(
                 catalog -> clauses.planner().apply(catalog).get(planIndex).candidates(), context, null);
-        host.executeQuery(
+        queries.executeQuery(
                         statement.readPosition() instanceof ReadPosition position
                                 ? query.withReadPosition(position)
                                 : query,

@@ -84,7 +84,7 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
                                 Collections.nCopies((int) repeatCount, createCandidate(plan.lock(), update.row())));
                     });
         } catch (SqlException e) {
-            throw Workspace.convertReadFailure(e);
+            throw PlanChangedException.convertReadFailure(e);
         }
         return new LockCandidates(
                 plan.lock().targets().stream()

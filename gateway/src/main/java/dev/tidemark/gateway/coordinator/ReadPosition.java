@@ -1,14 +1,9 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.ExecutablePlan;
-import dev.tidemark.commit.change.LiveTransaction;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.expression.StatementContext;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +24,11 @@ public record ReadPosition(int writeCount, @Nullable RetainedSource retainedSour
     ExecutablePlan planQuery(Statement query, Catalog catalog, Catalog commitCatalog) {
         ExecutablePlan plan = query.planner().apply(catalog);
         if (commitTimestamp != 0 && !CatalogDependencies.hasSamePlan(plan, query.planner(), commitCatalog)) {
-            throw new Workspace.PlanChangedException().toError().toException();
+            throw new PlanChangedException().toError().toException();
         }
         return plan;
     }
 
     /** The snapshot with the writes so far, which neither later writes nor the commit change until {@code registration} closes. */
-    public record RetainedSource(DataSource source, Catalog catalog, UpdateCursor registration) {
-        static RetainedSource create(LiveTransaction live, TransactionState state) {
-            List<DataSource> sources = new ArrayList<>(1);
-            UpdateCursor registration =
-                    live.streamQuery(live.getSucceededCount(), null, StatementContext.EMPTY, (source, _) -> {
-                        sources.add(source);
-                        return state.registerCursor(Cursors.EMPTY);
-                    });
-            return new RetainedSource(sources.getFirst(), live.getCatalog(), registration);
-        }
-    }
+    public record RetainedSource(DataSource source, Catalog catalog, UpdateCursor registration) {}
 }

@@ -38,6 +38,7 @@ final class RecordedOutcomes {
     private final TransactionState state;
     private final Workspace workspace;
     private final LiveTransaction live;
+    private final StepList steps;
     private final List<Boundary> boundaries;
 
     /** Session ids need no read: they are new, and {@link #resolveAttempt} accounts for every unanswered attempt. */
@@ -50,17 +51,17 @@ final class RecordedOutcomes {
     private boolean skipsProbe;
 
     RecordedOutcomes(
-            Services services,
             TransactionState state,
             Workspace workspace,
             List<Boundary> boundaries,
             @Nullable OutcomeSignature definitionSignature) {
-        this.services = services;
+        services = state.getServices();
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
         this.definitionSignature = definitionSignature;
         live = workspace.getLive();
+        steps = workspace.getSteps();
         for (Boundary boundary : boundaries) {
             if (boundary.id() instanceof TransactionId.Request) {
                 requestIds.add(boundary.id());
@@ -92,7 +93,7 @@ final class RecordedOutcomes {
 
     /** Returns the recorded result, or null if the round may commit. */
     @Nullable
-    RoundResult replayIfRecorded(OutcomeReader reader) {
+    CommitReport replayIfRecorded(OutcomeReader reader) {
         // A large transaction can fail without asking the sequencer.
         Map<TransactionId, Outcome> outcomes = (skipsProbe && !live.isSmall() ? startRead() : reader).awaitOutcomes();
         if (!outcomes.isEmpty()) {
@@ -106,7 +107,7 @@ final class RecordedOutcomes {
 
     /** Returns the recorded result as of now, or null. The evaluation of a committed write can fail on that write's own effect. */
     @Nullable
-    RoundResult replayAfterFailure() {
+    CommitReport replayAfterFailure() {
         if (requestIds.isEmpty()) {
             return null;
         }
@@ -142,7 +143,7 @@ final class RecordedOutcomes {
      * commit later, so a negative answer is final and the next attempt starts clean.
      */
     @Nullable
-    RoundResult resolveAttempt() {
+    CommitReport resolveAttempt() {
         List<TransactionId> ids = boundaries.stream().map(Boundary::id).toList();
         Map<TransactionId, Outcome> outcomes;
         try {
@@ -177,16 +178,16 @@ final class RecordedOutcomes {
             return definitionSignature;
         }
         long[] digests = streamRecordedIndexes(startIndex, boundary)
-                .mapToLong(index -> workspace.getStatement(index).digest().getAsLong())
+                .mapToLong(index -> steps.getStatement(index).digest().getAsLong())
                 .toArray();
         long[] nameHashes = streamRecordedIndexes(startIndex, boundary)
-                .mapToLong(index -> workspace.getStatement(index).digest().hashColumnNames())
+                .mapToLong(index -> steps.getStatement(index).digest().hashColumnNames())
                 .toArray();
         InferredParameterTypes types = new InferredParameterTypes();
-        streamRecordedIndexes(startIndex, boundary).forEach(index -> types.addStatement(workspace.getStatement(index)));
-        OutcomeSignature.Interaction interaction = state.getSentResults().findInteraction(boundary.id());
+        streamRecordedIndexes(startIndex, boundary).forEach(index -> types.addStatement(steps.getStatement(index)));
+        OutcomeSignature.Interaction interaction = findInteraction(boundary.id());
         if (interaction != null) {
-            types.addAll(state.getSentResults().getUndoneTypes());
+            types.addAll(steps.getUndoneTypes());
         }
         return OutcomeSignature.create(
                         Arrays.stream(nameHashes).allMatch(hash -> hash == 0)
@@ -197,7 +198,7 @@ final class RecordedOutcomes {
     }
 
     /** Returns the result of the leading transactions that are committed. {@code outcomes} must not be empty. */
-    private RoundResult replayOutcomes(Map<TransactionId, Outcome> outcomes) {
+    private CommitReport replayOutcomes(Map<TransactionId, Outcome> outcomes) {
         List<StatementResult> results = new ArrayList<>();
         List<Long> timestamps = new ArrayList<>();
         for (Boundary boundary : boundaries) {
@@ -208,14 +209,14 @@ final class RecordedOutcomes {
             try {
                 results.addAll(replayTransaction(results.size(), boundary, outcome));
             } catch (SqlException e) {
-                return new RoundResult(results, results.size(), timestamps, e.getError(), 0);
+                return new CommitReport(results, timestamps, e.getError(), 0);
             }
             timestamps.add(outcome.timestamp());
         }
         if (timestamps.isEmpty()) {
             throw createRefusal(outcomes).toException();
         }
-        return new RoundResult(results, results.size(), timestamps, null, 0);
+        return new CommitReport(results, timestamps, null, 0);
     }
 
     private SqlError createRefusal(Map<TransactionId, Outcome> outcomes) {
@@ -251,14 +252,14 @@ final class RecordedOutcomes {
         Map<Integer, StatementOutput> outputs = new TreeMap<>();
         streamRecordedIndexes(startIndex, boundary).forEach(index -> {
             StatementOutput output = replay.replayStatement(
-                    workspace.getStatement(index), live.getStatements().get(index));
+                    steps.getStatement(index), live.getStatements().get(index));
             if (output != null) {
                 outputs.put(index, output);
             }
         });
         replay.checkComplete();
         boolean contradictsSentResults = contradictsSentResults(outcome, outputs);
-        if (contradictsSentResults && state.getSentResults().getWrites().isEmpty()) {
+        if (contradictsSentResults && steps.getWriteCount() == 0) {
             throw OutcomeErrors.createResultsUnavailable(outcome, CONCURRENT_SUBMISSION)
                     .toException();
         }
@@ -269,8 +270,7 @@ final class RecordedOutcomes {
             if (statement.isDiscarded() || isOwnStage) {
                 results.add(CommittedResults.computeResult(() -> Results.takeResult(statement, output)));
             } else if (output == null) {
-                results.add(RepeatedQuery.createResult(
-                        services, state.getOptions(), workspace.getStatement(index), state.getCancellation()));
+                results.add(DirectExecution.repeatQuery(state, steps.getStatement(index)));
             } else {
                 results.add(
                         contradictsSentResults
@@ -281,6 +281,10 @@ final class RecordedOutcomes {
         return results;
     }
 
+    private OutcomeSignature.@Nullable Interaction findInteraction(TransactionId id) {
+        return id.equals(boundaries.getFirst().id()) ? steps.findInteraction() : null;
+    }
+
     /** An outcome omits the statements that are only validated. */
     private IntStream streamRecordedIndexes(int startIndex, Boundary boundary) {
         return IntStream.range(startIndex, boundary.endIndex())
@@ -289,8 +293,8 @@ final class RecordedOutcomes {
 
     /** If another submission committed after this one had sent results, those may show values that are not stored. */
     private boolean contradictsSentResults(Outcome outcome, Map<Integer, StatementOutput> outputs) {
-        SentResults sent = state.getSentResults();
-        OutcomeSignature.Interaction own = sent.findInteraction(outcome.id());
+
+        OutcomeSignature.Interaction own = findInteraction(outcome.id());
         OutcomeSignature signature = outcome.signature();
         if (own == null
                 || outcome.id() instanceof TransactionId.Session
@@ -300,10 +304,10 @@ final class RecordedOutcomes {
             return false;
         }
         // An outcome holds too little of an undone write to compare its result.
-        boolean differs = sent.hasQueryAfterWrite() || sent.hasUndoneWrites();
+        boolean differs = steps.hasUnrecordedResult();
         Iterator<Map.Entry<Integer, StatementOutput>> recorded =
                 outputs.entrySet().iterator();
-        for (SentResults.Write write : sent.getWrites()) {
+        for (Step.Write write : steps.listWrites()) {
             Map.Entry<Integer, StatementOutput> output = recorded.next();
             differs |= write.rowCount() != output.getValue().rowCount()
                     || (write.rowCount() > 0

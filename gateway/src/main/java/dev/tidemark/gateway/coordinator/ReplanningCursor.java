@@ -86,7 +86,7 @@ final class ReplanningCursor implements UpdateCursor {
             // If a relation that the query names is gone, planning throws the error that says so.
             var _ = statement.planner().apply(catalog);
             throw failure.getState() == SqlState.UNDEFINED_TABLE
-                    ? new Workspace.PlanChangedException().toError().toException()
+                    ? new PlanChangedException().toError().toException()
                     : failure;
         }
         rows.close();

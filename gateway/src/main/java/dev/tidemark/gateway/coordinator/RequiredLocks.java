@@ -44,7 +44,7 @@ final class RequiredLocks {
         Set<Integer> tableIds = new TreeSet<>();
         List<Rows> rows = new ArrayList<>(0);
         for (int index = 0; index < live.getStatements().size() && index <= live.getSucceededCount(); index++) {
-            Statement statement = workspace.getStatement(index);
+            Statement statement = workspace.getSteps().getStatement(index);
             if (statement.locking() instanceof LockingClauses clauses
                     && live.getStatements().get(index).getPlan() != null) {
                 for (LockingClauses.Plan plan : clauses.planner().apply(live.getCatalog())) {

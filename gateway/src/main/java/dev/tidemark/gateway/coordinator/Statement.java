@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.coordinator;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
@@ -94,6 +96,15 @@ public record Statement(
         return readPosition != null && readPosition.commitTimestamp() > snapshotTimestamp
                 ? readPosition.commitTimestamp() - 1
                 : snapshotTimestamp;
+    }
+
+    /** Returns the statement as planned under {@code catalog}, or as one that fails with its planning error. */
+    LiveStatement createLive(Catalog catalog) {
+        try {
+            return LiveStatement.create(planner.apply(catalog), context, input);
+        } catch (SqlException e) {
+            return LiveStatement.createFailed(e.getError());
+        }
     }
 
     public Statement withReadPosition(ReadPosition position) {

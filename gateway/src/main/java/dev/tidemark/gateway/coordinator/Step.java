@@ -1,12 +1,21 @@
 package dev.tidemark.gateway.coordinator;
 
-import dev.tidemark.commit.outcome.TransactionId;
-import org.jspecify.annotations.Nullable;
+/** One element of a {@link StepList}: a statement, and what its client knows of it. */
+sealed interface Step {
+    Statement statement();
 
-/**
- * A statement in a sequence that is committed in one round.
- *
- * @param transactionId present if this statement is the last of a transaction, which gets its own timestamp and outcome
- * @param commitPoint whether the statements up to this one stay committed if a later one fails
- */
-public record Step(Statement statement, @Nullable TransactionId transactionId, boolean commitPoint) {}
+    /** A write or query that is not answered. It returns whatever it gives at the commit timestamp. */
+    record Pending(Statement statement) implements Step {}
+
+    /** An answered write, which followed {@code undoneCount} writes that were undone by then. */
+    record Write(Statement statement, long rowCount, int undoneCount) implements Step {}
+
+    /** An answered query. The commit only validates it. */
+    record Query(Statement statement) implements Step {}
+
+    /** A statement that has failed or was rolled back, or a ROLLBACK TO SAVEPOINT. The commit only validates it. */
+    record Undone(Statement statement) implements Step {}
+
+    /** A write of a {@link CatalogChange}. It is removed if the change must be repeated on a later catalog. */
+    record Ddl(Statement statement) implements Step {}
+}

@@ -42,12 +42,10 @@ public final class SystemWrites {
     /** Commits {@code statements} as one transaction, or throws the error. */
     public static void commitStatements(
             Coordinator coordinator, List<Statement> statements, TransactionId id, Cancellation cancellation) {
-        List<Step> steps = statements.stream()
-                .map(statement -> new Step(statement, null, false))
-                .toList();
-        try (Transaction transaction = coordinator.beginTransaction(
-                new TransactionOptions(null, null, Long.MAX_VALUE, false, (_, _) -> List.of()))) {
-            CommitReport report = transaction.commit(steps, id, cancellation);
+        try (ClusterExecution execution = coordinator.beginDirectExecution(
+                new TransactionOptions(null, null, Long.MAX_VALUE, (_, _) -> List.of()))) {
+            CommitReport report =
+                    execution.commit(List.of(new PendingTransaction(id, statements, true)), List.of(), cancellation);
             report.results().forEach(result -> result.rows().close());
             if (report.error() != null) {
                 throw report.error().toException();

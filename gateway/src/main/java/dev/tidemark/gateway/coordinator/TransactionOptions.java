@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param asOfTimestamp the snapshot to read at, or null for the latest
  * @param replicaIndex the only replica of each partition to read from, or null for any
  * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
- * @param singleQuery whether the transaction is known to be one query, so that its reads need not be recorded
  * @param systemRelations computes the rows of a system relation from its name and arguments
  * @param leaseWaitRunner runs a wait for a {@linkplain JoinedRowLease lease} without the permit of the session; absent if the transaction
  *     belongs to no session, and then takes no lease
@@ -21,7 +20,7 @@ public record TransactionOptions(
         @Nullable Long asOfTimestamp,
         @Nullable Integer replicaIndex,
         long lastCommitTimestamp,
-        boolean singleQuery,
+
         BiFunction<String, Row, List<Row>> systemRelations,
         @Nullable Consumer<Runnable> leaseWaitRunner) {
     /** Creates the options of a transaction that belongs to no session. */
@@ -29,8 +28,7 @@ public record TransactionOptions(
             @Nullable Long asOfTimestamp,
             @Nullable Integer replicaIndex,
             long lastCommitTimestamp,
-            boolean singleQuery,
             BiFunction<String, Row, List<Row>> systemRelations) {
-        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, singleQuery, systemRelations, null);
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null);
     }
 }

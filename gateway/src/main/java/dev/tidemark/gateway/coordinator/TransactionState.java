@@ -1,32 +1,39 @@
 package dev.tidemark.gateway.coordinator;
 
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.QueryEnvironment;
+import dev.tidemark.commit.change.StreamedQuery;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.RetiredNames;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** What the rounds of one {@link Transaction} share. Its own thread changes it, and any thread may read its progress. */
-final class TransactionState {
+/** The snapshot, memory, locks and progress of one {@link ClusterExecution}. Its own thread changes it, and any thread may read its progress. */
+final class TransactionState implements AutoCloseable {
     private final Services services;
     private final TransactionOptions options;
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
     private final ClusterSource source;
-    private final RetainedQueries retainedQueries;
-    private final SentResults sentResults = new SentResults();
 
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
     private @Nullable TransactionLocks locks;
     private int openCursorCount;
-    private boolean awaitsDdl;
-    private @Nullable WritesBeforeDdl writesBeforeDdl;
+
+    /** Holds the snapshot for open cursors, which may outlive its workspace. */
+    private @Nullable HistoryHold snapshot;
+
     private final AtomicInteger attemptCount = new AtomicInteger();
     private final AtomicInteger reservationCount = new AtomicInteger();
     private final AtomicLong foldedUpdateCount = new AtomicLong();
@@ -40,8 +47,12 @@ final class TransactionState {
         arrivalTimestamp = clusterSnapshot.timestamp();
         catalog = clusterSnapshot.catalog();
         limits = services.resources().openLimits(() -> cancellation);
-        retainedQueries = new RetainedQueries(limits.memory());
+
         source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
+    }
+
+    Services getServices() {
+        return services;
     }
 
     TransactionOptions getOptions() {
@@ -53,31 +64,65 @@ final class TransactionState {
         return arrivalTimestamp;
     }
 
-    /** Returns the limits of the transaction, whose memory context the owner of this state closes. */
+    /** Returns the limits of the transaction. */
     DataflowLimits getLimits() {
         return limits;
     }
 
-    SentResults getSentResults() {
-        return sentResults;
+    /** Returns the latest state of the cluster that the gateway knows of. */
+    ClusterSnapshot getLatestSnapshot() {
+        return services.snapshots().getSnapshot();
     }
 
-    RetainedQueries getRetainedQueries() {
-        return retainedQueries;
+    /** Returns a state of the cluster that includes everything committed before the call. */
+    ClusterSnapshot refreshSnapshot() {
+        return services.snapshots().refreshSnapshot(cancellation);
+    }
+
+    /** Returns the snapshot's timestamp with the latest known catalog, and takes the snapshot first if necessary. */
+    ClusterSnapshot takeSnapshot() {
+        if (snapshot != null) {
+            return getLatestSnapshot().withTimestamp(snapshot.getTimestamp());
+        }
+        ClusterSnapshot latest = refreshSnapshot();
+        long timestamp = Objects.requireNonNullElse(options.asOfTimestamp(), latest.timestamp());
+        if (timestamp > latest.timestamp()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "AS OF timestamp " + timestamp + " is later than the last commit timestamp " + latest.timestamp());
+        }
+        snapshot = new HistoryHold(services.holds(), timestamp);
+        return latest.withTimestamp(timestamp);
+    }
+
+    void moveSnapshot(long timestamp) {
+        Objects.requireNonNull(snapshot).moveTo(timestamp);
+    }
+
+    void releaseSnapshot() {
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+    }
+
+    /** Returns the timestamp of the snapshot, or 0 if there is none. */
+    long getReadTimestamp() {
+        return snapshot == null ? 0 : snapshot.getTimestamp();
     }
 
     /**
      * A statement reads the rows of the snapshot with the definitions of {@code catalog}, which may be newer. If one of its names
      * has passed to another relation or column since, it would return a state that never existed.
      */
-    void checkNames(Statement statement, Catalog catalog, long snapshotTimestamp) {
+    void checkNames(Statement statement, Catalog catalog) {
         Long asOfTimestamp = options.asOfTimestamp();
         if (asOfTimestamp != null) {
             RetiredNames.checkUnchangedSince(
                     catalog, statement.namedColumns().get(), asOfTimestamp, SqlState.SNAPSHOT_TOO_OLD);
-        } else if (snapshotTimestamp != 0 && !options.singleQuery()) {
+        } else if (snapshot != null) {
             RetiredNames.checkUnchangedSince(
-                    catalog, statement.namedColumns().get(), snapshotTimestamp, SqlState.SERIALIZATION_FAILURE);
+                    catalog, statement.namedColumns().get(), snapshot.getTimestamp(), SqlState.SERIALIZATION_FAILURE);
         }
     }
 
@@ -92,6 +137,25 @@ final class TransactionState {
     @Nullable
     TransactionLocks findLocks() {
         return locks;
+    }
+
+    void releaseLocks() {
+        if (locks != null) {
+            locks.endLease();
+        }
+    }
+
+    /** Returns the rows of the query {@code plan} on {@code rows} at the snapshot, and records its result in {@code query}. */
+    UpdateCursor openCursor(ExecutablePlan plan, Statement statement, DataSource rows, @Nullable StreamedQuery query) {
+        Cancellation current = cancellation;
+        Environment environment = new QueryEnvironment(
+                rows,
+                statement.context(),
+                current,
+                options.systemRelations(),
+                sequenceId -> services.sequences().allocateBlock(sequenceId, 1, current),
+                limits);
+        return QueryCursor.open(plan, environment, statement.selectReadTimestamp(getReadTimestamp()), query);
     }
 
     /** Returns {@code cursor}, which reads the snapshot until it is closed. */
@@ -125,24 +189,6 @@ final class TransactionState {
         catalog = current;
     }
 
-    /** Makes the commit stop before its first round, and leave the rest to {@link #getWritesBeforeDdl}. */
-    void awaitDdl() {
-        awaitsDdl = true;
-    }
-
-    boolean awaitsDdl() {
-        return awaitsDdl;
-    }
-
-    void setWritesBeforeDdl(WritesBeforeDdl writes) {
-        writesBeforeDdl = writes;
-    }
-
-    @Nullable
-    WritesBeforeDdl getWritesBeforeDdl() {
-        return writesBeforeDdl;
-    }
-
     void setPhase(Progress.Phase current) {
         phase = current;
     }
@@ -161,6 +207,15 @@ final class TransactionState {
 
     void countFoldedUpdates(long count) {
         foldedUpdateCount.addAndGet(count);
+    }
+
+    @Override
+    public void close() {
+        releaseLocks();
+        limits.memory().close();
+        if (snapshot != null) {
+            snapshot.close();
+        }
     }
 
     Progress getProgress() {

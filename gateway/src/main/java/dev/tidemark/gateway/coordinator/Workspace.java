@@ -31,10 +31,10 @@ import dev.tidemark.sql.expression.StatementContext;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -47,16 +47,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Workspace implements TransactionHost, AutoCloseable {
     /** Stands for a ROLLBACK TO SAVEPOINT, which has no plan. */
-    static final Statement ROLLBACK = new Statement(
+    private static final Statement ROLLBACK = new Statement(
             _ -> {
                 throw new IllegalStateException("ROLLBACK TO SAVEPOINT has no plan");
             },
             StatementContext.EMPTY,
             null);
 
+    private static final Set<SqlState> UNVALIDATED_STATES =
+            Set.of(SqlState.QUERY_CANCELED, SqlState.DISK_FULL, SqlState.OUT_OF_MEMORY);
+
     private final Services services;
     private final TransactionState state;
-    private final List<Statement> statements = new ArrayList<>();
+
+    /** Only this class adds or removes steps, so each has the statement at its index in {@link #live}. */
+    private final StepList steps;
+
     /** The updates of the stage that {@link #stage} has not received yet. */
     private final Queue<TableUpdate> queuedUpdates = new ArrayDeque<>(0);
     /** The tables of all those updates, including the ones of removed statements, which cancel each other. */
@@ -82,28 +88,20 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     private @Nullable SequenceBlocks sequenceBlocks;
 
-    /** Ends an evaluation whose plans a catalog change has invalidated. */
-    static final class PlanChangedException extends RuntimeException {
-        PlanChangedException() {
-            super(null, null, false, false);
-        }
-
-        /** Returns the error for a transaction that cannot be planned again. */
-        SqlError toError() {
-            return SqlError.of(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: a concurrent statement changed the definition of a table");
-        }
-    }
-
-    Workspace(Services services, TransactionState state, ClusterSnapshot clusterSnapshot, boolean mustStaySmall) {
-        this.services = services;
+    /** Starts at {@code clusterSnapshot}. {@code steps} must be empty. */
+    Workspace(TransactionState state, StepList steps, ClusterSnapshot clusterSnapshot, boolean mustStaySmall) {
+        services = state.getServices();
+        this.steps = steps;
         this.state = state;
         limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
         state.setCatalog(clusterSnapshot.catalog());
         hold = new HistoryHold(services.holds(), clusterSnapshot.timestamp());
         live = new LiveTransaction(
                 this, clusterSnapshot.catalog(), clusterSnapshot.timestamp(), new WorkingSet(), mustStaySmall);
+    }
+
+    StepList getSteps() {
+        return steps;
     }
 
     LiveTransaction getLive() {
@@ -153,22 +151,19 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return current;
     }
 
-    void add(Statement statement) {
+    void addStep(Step step) {
         if (sequenceBlocks != null) {
             sequenceBlocks.discardUnusedValues();
         }
-        statements.add(statement);
-        try {
-            live.add(LiveStatement.create(
-                    statement.planner().apply(live.getCatalog()), statement.context(), statement.input()));
-        } catch (SqlException e) {
-            live.add(LiveStatement.createFailed(e.getError()));
-        }
+        steps.addStep(step);
+        live.add(step.statement().createLive(live.getCatalog()));
     }
 
     /** Adds those of {@code next} that precede the first COPY, and reads what they will certainly read. */
     void prefetchStatements(List<Statement> next) {
-        next.stream().takeWhile(statement -> statement.input() == null).forEach(this::add);
+        next.stream()
+                .takeWhile(statement -> statement.input() == null)
+                .forEach(statement -> addStep(new Step.Pending(statement)));
         runReads(live::prefetchReads);
     }
 
@@ -181,23 +176,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
         try {
             reads.run();
         } catch (SqlException e) {
-            throw convertReadFailure(e);
+            throw PlanChangedException.convertReadFailure(e);
         }
-    }
-
-    /** Planning errors are results, so a {@code failure} with 42P01 is from a worker that has already dropped a table of a plan. */
-    static SqlException convertReadFailure(SqlException failure) {
-        return failure.getState() == SqlState.UNDEFINED_TABLE
-                ? new PlanChangedException().toError().toException()
-                : failure;
-    }
-
-    Statement getStatement(int index) {
-        return statements.get(index);
-    }
-
-    boolean hasStatement(int index, Statement statement) {
-        return index < statements.size() && statements.get(index) == statement;
     }
 
     /** See {@link Transaction#recordPlanningError}. Returns false if the current catalog already gives another result. */
@@ -212,13 +192,43 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** See {@link Transaction#retainsStatement}. */
     boolean retainsStatement(Function<Catalog, ?> planner) {
-        return (!statements.isEmpty() && planner.equals(statements.getLast().planner()))
+        return (steps.getSize() > 0
+                        && planner.equals(
+                                steps.getStatement(steps.getSize() - 1).planner()))
                 || dependencies.isLastAdded(planner);
     }
 
-    void truncateStatements(int statementCount) {
-        live.truncateStatements(statementCount);
-        statements.subList(statementCount, statements.size()).clear();
+    void truncateSteps(int stepCount) {
+        live.truncateStatements(stepCount);
+        steps.truncateSteps(stepCount);
+    }
+
+    void removePendingSteps() {
+        if (steps.getSize() > steps.getAnsweredCount()) {
+            truncateSteps(steps.getAnsweredCount());
+        }
+    }
+
+    /** Answers the first pending step, which has failed with {@code error}, and removes the others. It stays only if the error depends on the data. */
+    void discardFailedStep(SqlError error) {
+        int index = steps.getAnsweredCount();
+        LiveStatement failed = live.getStatements().get(index);
+        if (failed.getFixedError() == null) {
+            truncateSteps(index + 1);
+            live.discardFailedStatement();
+            steps.answerStep(Step.Undone::new);
+            return;
+        }
+        Function<Catalog, ExecutablePlan> planner = steps.getStatement(index).planner();
+        // Timeouts and resource errors do not follow from the catalog either.
+        if (!error.state().isRetryable() && !UNVALIDATED_STATES.contains(error.state())) {
+            if (failed.getPlan() instanceof ExecutablePlan plan) {
+                dependencies.addFailingPlan(plan, planner);
+            } else {
+                dependencies.addPlanningError(error, planner);
+            }
+        }
+        truncateSteps(index);
     }
 
     /** Checks the keys that the evaluation of the statement at {@code index} has not. Returns false if they remain unchecked. */
@@ -228,14 +238,15 @@ final class Workspace implements TransactionHost, AutoCloseable {
             return true;
         }
         // The stage must not hold the changes of the statements that were prefetched.
-        truncateStatements(index + 1);
-        return live.checkKeysOfLastStatement(getStatement(index).input() != null);
+        truncateSteps(index + 1);
+        return live.checkKeysOfLastStatement(steps.getStatement(index).input() != null);
     }
 
     /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. */
-    void undoStatements(int startIndex) {
+    void addRollback(int startIndex) {
         live.undoStatements(startIndex);
-        statements.add(ROLLBACK);
+        steps.addStep(new Step.Pending(ROLLBACK));
+        steps.answerStep(Step.Undone::new);
     }
 
     /** Returns what the results of the statements that this workspace does not hold require of a later catalog. */
@@ -243,22 +254,25 @@ final class Workspace implements TransactionHost, AutoCloseable {
         return dependencies;
     }
 
-    /** Returns a workspace without statements, in which any change to the reads or the plans of this one is a conflict. It does not wait. */
-    Workspace createReplacement() {
+    /** Closes this workspace, and returns one with only a rollback, in which any change to the reads or the plans of this one is a conflict. It does not wait. */
+    Workspace closeAndReplace() {
         ClusterSnapshot latest = services.snapshots().getSnapshot();
         Workspace replacement = new Workspace(
-                services,
                 state,
+                steps,
                 new ClusterSnapshot(live.getTimestamp(), live.getCatalog(), latest.topology(), latest.outcomeHorizon()),
                 false);
         replacement.live.requireUnchanged(collectStatementReads());
         replacement.live.inheritStreamedReads(live);
         replacement.dependencies = dependencies;
-        for (int index = 0; index < statements.size(); index++) {
+        for (int index = 0; index < steps.getSize(); index++) {
             if (live.getStatements().get(index).getPlan() instanceof ExecutablePlan plan) {
-                dependencies.addPlan(plan, statements.get(index).planner());
+                dependencies.addPlan(plan, steps.getStatement(index).planner());
             }
         }
+        close();
+        steps.truncateSteps(0);
+        replacement.addRollback(0);
         return replacement;
     }
 
@@ -346,8 +360,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** Returns whether a statement that has not been evaluated has streamed input. */
     boolean hasUnreadInput() {
-        return statements.subList(live.getSucceededCount(), statements.size()).stream()
-                .anyMatch(statement -> statement.input() != null);
+        return IntStream.range(live.getSucceededCount(), steps.getSize())
+                .anyMatch(index -> steps.getStatement(index).input() != null);
     }
 
     void markStageCommitted() {
@@ -495,7 +509,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     /** Validates everything that was derived from the current catalog against {@code catalog}, and then replaces it. */
     private void adoptCatalog(Catalog catalog) {
         IntPredicate isUnchanged = tableId -> live.hasSameColumns(tableId, catalog);
-        if (!IntStream.range(0, statements.size()).allMatch(index -> isStillValid(index, catalog))
+        if (!IntStream.range(0, steps.getSize()).allMatch(index -> isStillValid(index, catalog))
                 || !dependencies.areValid(catalog)
                 || (sequenceBlocks != null && !sequenceBlocks.areValid(catalog))
                 || !stagedTableIds.intStream().allMatch(isUnchanged)
@@ -511,7 +525,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private boolean isStillValid(int statementIndex, Catalog catalog) {
         LiveStatement statement = live.getStatements().get(statementIndex);
         Function<Catalog, ExecutablePlan> planner =
-                statements.get(statementIndex).planner();
+                steps.getStatement(statementIndex).planner();
         if (statement.getPlan() instanceof ExecutablePlan plan) {
             return CatalogDependencies.hasSamePlan(plan, planner, catalog);
         }

@@ -12,7 +12,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
-import dev.tidemark.gateway.coordinator.Transaction;
+import dev.tidemark.gateway.coordinator.ClusterExecution;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import io.netty.util.Timeout;
@@ -50,7 +50,7 @@ public final class SessionActivity {
     private volatile @Nullable Login login;
     private volatile String applicationName = "";
     private volatile Phase phase = Phase.STARTING;
-    private volatile @Nullable Transaction runningTransaction;
+    private volatile @Nullable ClusterExecution runningTransaction;
     private volatile String statementText = "";
     private volatile long statementStartMicros;
     private final Cancellation cancellation = new Cancellation();
@@ -184,7 +184,7 @@ public final class SessionActivity {
     }
 
     /** {@code transaction} is the one whose progress describes the phase. */
-    public void setPhase(Phase newPhase, @Nullable Transaction transaction) {
+    public void setPhase(Phase newPhase, @Nullable ClusterExecution transaction) {
         runningTransaction = transaction;
         phase = newPhase;
     }
@@ -298,7 +298,7 @@ public final class SessionActivity {
     }
 
     SessionReport createReport(int nodeId) {
-        Transaction transaction = runningTransaction;
+        ClusterExecution transaction = runningTransaction;
         return new SessionReport(
                 sessionId,
                 nodeId,

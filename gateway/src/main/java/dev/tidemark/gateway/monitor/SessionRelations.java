@@ -76,8 +76,7 @@ final class SessionRelations {
 
     private static Row formatStatement(SessionReport session) {
         Progress progress = session.progress();
-        CommitReport.Statistics work =
-                progress == null ? new CommitReport.Statistics(0, 0, 0, 0, 0, 0) : progress.statistics();
+        CommitReport.Statistics work = progress == null ? CommitReport.Statistics.NONE : progress.statistics();
         Enum<?> phase =
                 progress == null || progress.phase() == Progress.Phase.IDLE ? session.phase() : progress.phase();
         return Row.of(

@@ -10,11 +10,9 @@ import dev.tidemark.gateway.coordinator.OutcomeReplay;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
-import dev.tidemark.gateway.coordinator.WritesBeforeDdl;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,47 +22,40 @@ public final class DdlCommitter {
     private final SessionResources resources;
     private final StatementRunner runner;
     private final int statementNumber;
-    private final TransactionId.@Nullable Request requestId;
-
-    /** Present until the blind writes before the statement have committed. */
-    private @Nullable EarlierWrites earlier;
-
-    private record EarlierWrites(OpenTransaction transaction, WritesBeforeDdl writes) {}
 
     DdlCommitter(SessionResources resources, StatementRunner runner, int statementNumber) {
         this.resources = resources;
         this.runner = runner;
         this.statementNumber = statementNumber;
-        if (runner.findBufferingTransaction() instanceof OpenTransaction buffering) {
-            WritesBeforeDdl writes = buffering.prepareCommitBeforeDdl(
-                    allocateId(resources.settings().peekRequestId()));
-            if (writes == null) {
-                runner.commitBufferedWritesBeforeDdl();
-            } else {
-                earlier = new EarlierWrites(buffering, writes);
-            }
+        if (hasEarlierWrites() && !runner.getTransaction().mayCommitWithDdl()) {
+            commitEarlierWrites();
         }
-        requestId = resources.settings().peekRequestId(earlier == null ? 0 : 1);
+    }
+
+    private boolean hasEarlierWrites() {
+        return runner.getBufferedCount() > 0;
     }
 
     /** Commits the blind writes before the statement by themselves, unless they have committed. */
     void commitEarlierWrites() {
-        if (earlier instanceof EarlierWrites(OpenTransaction transaction, WritesBeforeDdl writes)) {
-            CommitReport report = transaction.finishCommit(
-                    () -> writes.commitSeparately(resources.activity().getCancellation()));
-            recordEarlierCommit(report);
-            closeResults(report, 0);
+        if (hasEarlierWrites()) {
+            runner.commitBufferedWritesBeforeDdl();
         }
+    }
+
+    private TransactionId.@Nullable Request peekRequestId() {
+        return resources.settings().peekRequestId(hasEarlierWrites() ? 1 : 0);
     }
 
     /** Returns whether the statement needs an outcome even if it changes nothing, because a resubmission might. */
     public boolean hasRequestId() {
-        return requestId != null;
+        return peekRequestId() != null;
     }
 
     /** Returns the row count of the statement with {@code digest} if it has committed under the request id, or else null. */
     public @Nullable Long replayIfCommitted(long digest, Cancellation cancellation) {
         OutcomeStore outcomes = resources.coordinator().getOutcomes();
+        TransactionId.Request requestId = peekRequestId();
         Outcome outcome = requestId == null ? null : outcomes.findCommitted(requestId, cancellation);
         if (outcome == null) {
             return null;
@@ -90,14 +81,14 @@ public final class DdlCommitter {
             Function<Catalog, Optional<Catalog>> rebaser,
             boolean completesStatement,
             Cancellation cancellation) {
-        if (completesStatement && earlier != null) {
+        if (completesStatement && hasEarlierWrites()) {
+            TransactionId earlierId = allocateId(resources.settings().peekRequestId());
             return commitWithEarlierWrites(
-                    earlier,
-                    new CatalogChange(catalog, writes, allocateId(requestId), createSignature(digest), rebaser),
-                    cancellation);
+                    earlierId,
+                    new CatalogChange(catalog, writes, allocateId(peekRequestId()), createSignature(digest), rebaser));
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
-        TransactionId id = completesStatement ? allocateId(requestId) : runner.allocateInternalTransactionId();
+        TransactionId id = completesStatement ? allocateId(peekRequestId()) : runner.allocateInternalTransactionId();
         CommitReport report = resources
                 .coordinator()
                 .changeCatalog(new CatalogChange(catalog, writes, id, createSignature(digest), rebaser), cancellation);
@@ -111,16 +102,20 @@ public final class DdlCommitter {
         return rowCount;
     }
 
-    private @Nullable Long commitWithEarlierWrites(
-            EarlierWrites waiting, CatalogChange step, Cancellation cancellation) {
-        CommitReport report = waiting.transaction()
-                .finishCommit(() -> Optional.ofNullable(waiting.writes().commitWith(step, cancellation)))
+    private @Nullable Long commitWithEarlierWrites(TransactionId earlierId, CatalogChange change) {
+        int earlierCount = runner.getBufferedCount();
+        CommitReport report = runner.getTransaction()
+                .commitWithDdl(earlierId, runner.listUnorderedWrites(), change)
                 .orElse(null);
         if (report == null) {
             return null;
         }
-        recordEarlierCommit(report);
-        long rowCount = closeResults(report, report.committedStatementCount());
+        if (!report.timestamps().isEmpty()) {
+            runner.recordCommitBeforeDdl(
+                    report.timestamps().getFirst(),
+                    report.findUnavailableResult(0, report.results().size()));
+        }
+        long rowCount = closeResults(report, earlierCount);
         if (report.timestamps().size() == 1) {
             // A concurrent submission has committed only the earlier writes.
             return null;
@@ -129,22 +124,10 @@ public final class DdlCommitter {
         return rowCount;
     }
 
-    private void recordEarlierCommit(CommitReport report) {
-        if (!report.timestamps().isEmpty()) {
-            earlier = null;
-            runner.recordCommitBeforeDdl(
-                    report.timestamps().getFirst(),
-                    report.results().stream()
-                            .map(StatementResult::unavailableError)
-                            .filter(Objects::nonNull)
-                            .findFirst()
-                            .orElse(null));
-        }
-    }
-
     /** The undone writes belong to the first outcome after them, which is that of the earlier writes if there are any. */
     private OutcomeSignature createSignature(long digest) {
-        return OutcomeSignature.createForDefinition(digest, earlier == null ? runner.listUnorderedWrites() : List.of());
+        return OutcomeSignature.createForDefinition(
+                digest, hasEarlierWrites() ? List.of() : runner.listUnorderedWrites());
     }
 
     private TransactionId allocateId(TransactionId.@Nullable Request preferred) {
@@ -155,9 +138,7 @@ public final class DdlCommitter {
     private long closeResults(CommitReport report, int startIndex) {
         report.results().forEach(result -> result.rows().close());
         if (report.error() != null) {
-            if (report.errorTimestamp() != 0) {
-                resources.settings().setCommitTimestamp(report.errorTimestamp());
-            }
+            runner.recordErrorTimestamp(report);
             throw report.error().toException();
         }
         return report.results().stream()

@@ -6,15 +6,15 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.coordinator.CommitReport;
 import dev.tidemark.gateway.coordinator.Statement;
 import dev.tidemark.gateway.coordinator.StatementResult;
+import dev.tidemark.gateway.coordinator.WriteOptions;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
-import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,6 @@ final class StatementRunner {
     private final DeferredError deferredError;
     private final UnorderedWrites unorderedWrites;
     private @Nullable OpenTransaction transaction;
-    /** The last transaction in which a buffered write turned out to be committed, without its results. */
-    private @Nullable OpenTransaction unansweredTransaction;
-
     private long sessionTransactionCount;
 
     /** The {@link #sessionTransactionCount} before the current pipeline, or after its last round. */
@@ -49,8 +46,7 @@ final class StatementRunner {
         /** With a COMMIT statement. */
         EXPLICIT_COMMIT,
         /** Just before the current statement. */
-        DDL,
-        ROLLBACK
+        DDL
     }
 
     StatementRunner(
@@ -74,41 +70,19 @@ final class StatementRunner {
         return transaction != null;
     }
 
-    /** Returns whether the open transaction has evaluated a write, even one that failed or was undone. */
-    boolean hasAttemptedWrite() {
-        return transaction != null && transaction.hasAttemptedWrite();
-    }
-
-    void markWriteAttempted() {
-        getTransaction().markWriteAttempted();
-    }
-
-    boolean hasLockingRead() {
-        return transaction != null && transaction.hasLockingRead();
+    /** Returns whether the transaction needs a commit timestamp in {@code mode}, because it has a write or something that counts as one. */
+    boolean needsCommit(WriteOptions.Mode mode) {
+        return queue.hasWrites() || (transaction != null && transaction.needsCommit(mode));
     }
 
     /** Returns whether the open transaction repeats a committed one, and could not return one of its results. */
     boolean isTransactionUnanswered() {
-        return transaction != null && transaction == unansweredTransaction;
-    }
-
-    /** Makes the open transaction fail for good, because its client receives {@code error} for a write that is committed. */
-    void failTransaction(SqlError error) {
-        getTransaction().fail(error);
+        return transaction != null && transaction.isUnanswered();
     }
 
     /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
     boolean hasCommitEnded() {
         return commitEnded;
-    }
-
-    /** Runs a query at the snapshot of the open transaction. */
-    StatementResult runQuery(Statement statement) {
-        return getTransaction().runQuery(statement);
-    }
-
-    BoundSnapshot bindSnapshot(boolean mayOutliveCommit) {
-        return getTransaction().bindSnapshot(mayOutliveCommit);
     }
 
     StatementResult runBoundQuery(BoundSnapshot snapshot, Statement statement) {
@@ -117,40 +91,34 @@ final class StatementRunner {
 
     /** Runs a query that shares its snapshot with no other statement. */
     StatementResult runSingleQuery(Statement statement, @Nullable Long asOfTimestamp) {
-        OpenTransaction single = new OpenTransaction(resources, asOfTimestamp, statement.locking() == null);
+        AdmittedExecution single = statement.locking() == null
+                ? AdmittedExecution.beginDirect(resources, asOfTimestamp)
+                : OpenTransaction.begin(resources, asOfTimestamp);
         try {
             return single.runQuery(statement);
         } finally {
-            single.endTransaction();
+            single.end();
         }
     }
 
     /** Answers the queue from the snapshot and the buffered writes, without committing. */
-    void bufferQueue(boolean atomic) {
+    void bufferQueue(WriteOptions.Mode mode) {
         List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
         if (statements.isEmpty()) {
             return;
         }
-        if (atomic && queue.hasWrites()) {
-            getTransaction().enableAtomicMode();
-        }
-        if (queue.hasWrites()) {
-            getTransaction().setHasLaterStatement(statements.getLast().number() < history.getStatementCount());
-        }
-        if (queue.hasWrites() && getBufferedCount() == 0) {
-            getTransaction().setUnorderedWrites(unorderedWrites.listWrites());
-        }
+        WriteOptions options = createWriteOptions(mode, statements.getLast().number() < history.getStatementCount());
         queue.answerPrefix(statements.size(), index -> {
             QueuedStatement queued = statements.get(index);
             StatementResult result;
             try {
-                result = evaluateQueued(statements, index);
+                result = evaluateQueued(statements, index, options);
             } catch (SqlException e) {
                 recordTransientFailure(queued, e.getError());
                 throw e;
             }
             if (result.unavailableError() != null) {
-                unansweredTransaction = transaction;
+
                 deferredError.start(result.unavailableError());
             }
             queued.receiver().receiveResult(result, null);
@@ -160,12 +128,13 @@ final class StatementRunner {
     /** Returns whether the queue succeeds at the snapshot, in which case its commit must follow. It answers nothing. */
     boolean tryEvaluateQueue() {
         List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
-        getTransaction().setUnorderedWrites(unorderedWrites.listWrites());
         try {
             return getTransaction()
-                    .tryEvaluateLastStatements(statements.stream()
-                            .flatMap(queued -> queued.parts().stream())
-                            .toList());
+                    .tryEvaluateLastStatements(
+                            statements.stream()
+                                    .flatMap(queued -> queued.parts().stream())
+                                    .toList(),
+                            createWriteOptions(WriteOptions.Mode.ATOMIC, false));
         } catch (SqlException e) {
             recordTransientFailure(statements.getFirst(), e.getError());
             queue.answerPrefix(1, _ -> {
@@ -175,22 +144,29 @@ final class StatementRunner {
         }
     }
 
-    private StatementResult evaluateQueued(List<QueuedStatement> statements, int index) {
+    private WriteOptions createWriteOptions(WriteOptions.Mode mode, boolean hasLaterStatement) {
+        return new WriteOptions(
+                mode, resources.settings().peekRequestId(), unorderedWrites.listWrites(), hasLaterStatement);
+    }
+
+    private StatementResult evaluateQueued(List<QueuedStatement> statements, int index, WriteOptions options) {
         QueuedStatement queued = statements.get(index);
         if (index == 0 && statements.size() > 1 && queue.hasWrites()) {
             getTransaction()
-                    .prefetchKeys(Lists.transform(
-                            statements, statement -> statement.parts().getFirst()));
+                    .prefetchKeys(
+                            Lists.transform(
+                                    statements, statement -> statement.parts().getFirst()),
+                            options);
         }
 
         // A TRUNCATE has one part for each table, and no result but its tag.
         for (Statement part : queued.parts().subList(0, queued.parts().size() - 1)) {
-            getTransaction().bufferWrite(part, 0).rows().close();
+            getTransaction().bufferWrite(part, 0, options).rows().close();
         }
         Statement statement = queued.parts().getLast();
         return queued.kind() == StatementKind.QUERY
-                ? runQuery(statement)
-                : getTransaction().bufferWrite(statement, queued.getBufferedBytes());
+                ? getTransaction().runQuery(statement)
+                : getTransaction().bufferWrite(statement, queued.getBufferedBytes(), options);
     }
 
     /** The coordinator records the failures that follow from the data. The rest of a failed COPY may never arrive. */
@@ -211,37 +187,31 @@ final class StatementRunner {
 
     /** Commits the buffered writes and the first {@code count} queued statements in one round, and answers the latter. */
     void commitPrefix(int count, boolean split, Ending ending) {
-        OpenTransaction committing = getTransaction();
+        int bufferedCount = getBufferedCount();
+        // A statement that fails before COMMIT leaves its block open, and the next outcome must list the writes of that
+        // block.
+        OpenTransaction open = ending == Ending.EXPLICIT_COMMIT ? getTransaction() : transaction;
+        AdmittedExecution execution = open != null ? open : AdmittedExecution.beginDirect(resources, null);
         transaction = null;
         try {
-            committing.setUnorderedWrites(unorderedWrites.listWrites());
-            boolean abort = ending == Ending.ROLLBACK;
+            int lastNumber = history.getStatementCount() - (ending == Ending.DDL ? 1 : 0);
             PipelineRound round = new PipelineRound(
-                    committing,
+                    execution,
+                    bufferedCount,
                     queue.getPrefix(count),
                     split,
-                    abort,
-                    abort ? this::allocateSessionTransactionId : createIdSupplier());
-            endSessionTransactions(round.getError());
+                    lastNumber,
+                    createIdSupplier(),
+                    unorderedWrites.listWrites());
+            endSessionTransactions(round.getReport().error());
             commitEnded = !round.hasFailedStatement();
-            if (ending == Ending.EXPLICIT_COMMIT && !commitEnded) {
-                // The block stays open, and the client may continue the request with ROLLBACK AND CHAIN.
-                recordUndoneBlock(committing);
+            if (open != null && ending == Ending.EXPLICIT_COMMIT && !commitEnded) {
+                recordUndoneBlock(open);
             }
             answerRound(round, count, ending);
         } finally {
-            committing.endTransaction();
+            execution.end();
         }
-    }
-
-    /** Returns the open transaction if it has buffered writes, ready for its commit. */
-    @Nullable
-    OpenTransaction findBufferingTransaction() {
-        if (transaction == null || getBufferedCount() == 0) {
-            return null;
-        }
-        transaction.setUnorderedWrites(unorderedWrites.listWrites());
-        return transaction;
     }
 
     /** Commits the buffered writes because DDL follows them, with the warning that a read-dependent write would send. */
@@ -252,9 +222,7 @@ final class StatementRunner {
 
     /** Records that the buffered writes have committed at {@code timestamp}, through {@link DdlCommitter}. */
     void recordCommitBeforeDdl(long timestamp, @Nullable SqlError unavailableError) {
-        if (transaction != null) {
-            transaction.setCommitTimestamp(timestamp);
-        }
+
         closeTransaction();
         recordCommit(history.getStatementCount() - 1, timestamp);
         deferError(unavailableError);
@@ -265,17 +233,21 @@ final class StatementRunner {
     private void answerRound(PipelineRound round, int count, Ending ending) {
         // The history comes first, because sending a result can fail.
         Queue<PendingNotice> notices = new ArrayDeque<>(1);
-        round.visitCommits(history.getStatementCount() - (ending == Ending.DDL ? 1 : 0), (lastNumber, timestamp) -> {
+        CommitReport report = round.getReport();
+        for (long timestamp : report.timestamps()) {
+            int lastNumber = round.getLastNumber(notices.size());
             recordCommit(lastNumber, timestamp);
             notices.add(new PendingNotice(lastNumber, timestamp));
-        });
-        if (round.getErrorTimestamp() != 0) {
-            resources.settings().setCommitTimestamp(round.getErrorTimestamp());
         }
-        SqlError error = round.getError();
+        recordErrorTimestamp(report);
+        SqlError error = report.error();
         List<QueuedStatement> statements = queue.getPrefix(count);
-        int[] sentCount = {0};
+
         SqlError bufferedError = round.findUnavailableBufferedResult();
+        if (error != null && error.state() == SqlState.QUERY_CANCELED) {
+            // It has ended its statement, and must not cut the results of the earlier ones.
+            resources.activity().getCancellation().resetReason(error);
+        }
         try {
             queue.answerPrefix(count, index -> {
                 sendCommitNotices(notices, statements.get(index).number());
@@ -287,17 +259,22 @@ final class StatementRunner {
                 if (round.hasCommittedBlindWrites(index)) {
                     resources.sendNotice(Severity.WARNING, BLIND_WRITES_COMMITTED);
                 }
-                sentCount[0]++;
-                round.sendResult(index);
+                round.sendResult();
             });
         } finally {
-            round.closeUnsentResults(sentCount[0]);
+            round.closeUnsentResults();
         }
         sendCommitNotices(notices, Integer.MAX_VALUE);
         if (error != null) {
             throw error.toException();
         }
         deferError(bufferedError);
+    }
+
+    void recordErrorTimestamp(CommitReport report) {
+        if (report.errorTimestamp() != 0) {
+            resources.settings().setCommitTimestamp(report.errorTimestamp());
+        }
     }
 
     private void deferError(@Nullable SqlError error) {
@@ -354,17 +331,9 @@ final class StatementRunner {
     }
 
     void rollBackTo(int bufferedCount) {
-        if (bufferedCount < getBufferedCount()) {
-            getTransaction().rollBackTo(bufferedCount);
+        if (transaction != null) {
+            transaction.rollBackTo(bufferedCount);
         }
-    }
-
-    void expectDdl() {
-        getTransaction().expectDdl();
-    }
-
-    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
-        getTransaction().recordPlanningError(error, planner, text, parseTreeBytes);
     }
 
     /** Closes a transaction that records no outcome, and leaves its writes to the next outcome of the request id. */
@@ -388,16 +357,17 @@ final class StatementRunner {
     /** Discards the buffered writes and the snapshot. */
     void closeTransaction() {
         commitEnded = false;
-        unansweredTransaction = null;
+
         if (transaction != null) {
-            transaction.endTransaction();
+            transaction.end();
             transaction = null;
         }
     }
 
-    private OpenTransaction getTransaction() {
+    /** Returns the open transaction, and begins one first if necessary. */
+    OpenTransaction getTransaction() {
         if (transaction == null) {
-            transaction = new OpenTransaction(resources, null, false);
+            transaction = OpenTransaction.begin(resources, null);
         }
         return transaction;
     }

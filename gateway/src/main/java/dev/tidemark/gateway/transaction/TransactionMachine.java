@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.coordinator.LockingClauses;
 import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.coordinator.WriteOptions;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.TransactionPosition;
 import dev.tidemark.gateway.transaction.StatementRunner.Ending;
@@ -180,13 +181,16 @@ public final class TransactionMachine {
         boolean independent =
                 asOfTimestamp != null || (lastInPipeline && !isInTransactionBlock() && !runner.hasOpenTransaction());
         receiver.receiveResult(
-                independent ? runner.runSingleQuery(statement, asOfTimestamp) : runner.runQuery(statement), null);
+                independent
+                        ? runner.runSingleQuery(statement, asOfTimestamp)
+                        : runner.getTransaction().runQuery(statement),
+                null);
     }
 
     /** Answers the queue, and returns the state after it. Only a split pipeline commits while its portals stay open. */
     public BoundSnapshot bindSnapshot() {
         flushResults();
-        return runner.bindSnapshot(state == State.SPLIT);
+        return runner.getTransaction().bindSnapshot(state == State.SPLIT);
     }
 
     /** Runs a query that reads {@code snapshot}, whatever has been written since. */
@@ -229,19 +233,18 @@ public final class TransactionMachine {
     /** Answers all queued statements before the end of the pipeline. */
     public void flushResults() {
         commitReadDependentWrites();
-        bufferQueue();
+        runner.bufferQueue(getMode());
     }
 
     /** Evaluates the COPY that was just queued, because it must read its data before the session reads another message. */
     public void bufferCopy() {
-        bufferQueue();
+        runner.bufferQueue(getMode());
     }
 
-    private void bufferQueue() {
-        if (state == State.SPLIT && queue.hasWrites()) {
-            runner.expectDdl();
-        }
-        runner.bufferQueue(atomic);
+    private WriteOptions.Mode getMode() {
+        return atomic
+                ? WriteOptions.Mode.ATOMIC
+                : state == State.SPLIT ? WriteOptions.Mode.SPLIT_PIPELINE : WriteOptions.Mode.SPLIT_BLOCK;
     }
 
     /** Ends the statements of a pipeline, at Sync or at the end of a simple Query. */
@@ -284,15 +287,15 @@ public final class TransactionMachine {
     /**
      * Runs DDL, which ends the implicit transaction like a read-dependent write.
      *
-     * @param alone returns whether the pipeline ends after this statement, and may wait to find out
+     * @param isLastInPipeline returns whether the pipeline ends after this statement, and may wait to find out
      */
-    public void runDdl(BooleanSupplier alone, Consumer<DdlCommitter> ddl) {
+    public void runDdl(BooleanSupplier isLastInPipeline, Consumer<DdlCommitter> ddl) {
         if (state == State.EXPLICIT) {
             throw SqlError.of(SqlState.ACTIVE_SQL_TRANSACTION, "DDL cannot run inside a transaction block")
                     .withHint("Turn autocommit on and send the statement without BEGIN.")
                     .toException();
         }
-        if (state == State.ATOMIC && (hasWrites() || !alone.getAsBoolean())) {
+        if (state == State.ATOMIC && (hasWrites() || !isLastInPipeline.getAsBoolean())) {
             throw SqlError.of(SqlState.ACTIVE_SQL_TRANSACTION, "DDL cannot be part of a batch in atomic mode")
                     .withHint("Send the statement by itself, or use tidemark.pipeline_mode = 'split'.")
                     .toException();
@@ -363,11 +366,7 @@ public final class TransactionMachine {
     /** ROLLBACK, which also ends an implicit transaction. {@code chain} is whether a block follows that continues the request. */
     public void rollBack(boolean chain) {
         boolean implicit = !isInTransactionBlock();
-        if (settings.hasCommittedRequest()) {
-            // The request id outlasts the rollback, and only buffered writes reach its next outcome.
-            flushResults();
-        }
-        answerQueueBeforeRollback();
+        flushResults();
         rollBackTransaction();
         if (!chain) {
             settings.getRequestScope().endChain(false);
@@ -447,7 +446,7 @@ public final class TransactionMachine {
     /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
     public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
         if (state == State.EXPLICIT && mayHaveSavepoint()) {
-            runner.recordPlanningError(error, planner, text, parseTreeBytes);
+            runner.getTransaction().recordPlanningError(error, planner, text, parseTreeBytes);
         }
     }
 
@@ -460,7 +459,7 @@ public final class TransactionMachine {
                 && settings.peekRequestId() != null) {
             // A resubmission queues a placeholder for it, and both must give the block an outcome.
             atomic = true;
-            runner.markWriteAttempted();
+            runner.getTransaction().markWriteAttempted();
         }
     }
 
@@ -487,13 +486,13 @@ public final class TransactionMachine {
         runner.endSessionTransactions(error);
         SqlError firstError = error;
         try {
-            answerQueueBeforeRollback();
+            flushResults();
         } catch (SqlException earlier) {
             firstError = earlier.getError();
         }
         SqlError deferred = deferredError.getError();
         if (deferred != null && runner.isTransactionUnanswered()) {
-            runner.failTransaction(deferred);
+            runner.getTransaction().fail(deferred);
         }
         deferredError.finish();
         sessionFenced |= firstError.state() == SqlState.REQUEST_FENCED && settings.peekRequestId() == null;
@@ -521,19 +520,11 @@ public final class TransactionMachine {
         runner.closeTransaction();
     }
 
-    private void answerQueueBeforeRollback() {
-        if (state == State.ATOMIC && queue.hasWrites() && !runner.hasOpenTransaction()) {
-            runner.commitPrefix(queue.getSize(), false, Ending.ROLLBACK);
-        } else {
-            flushResults();
-        }
-    }
-
     private void commitTransaction(Ending ending) {
         if (hasWrites()) {
             runner.commitPrefix(queue.getSize(), state == State.SPLIT, ending);
         } else {
-            runner.bufferQueue(atomic);
+            runner.bufferQueue(getMode());
         }
         settings.commit();
         resetTransaction();
@@ -553,13 +544,8 @@ public final class TransactionMachine {
         state = State.SPLIT;
     }
 
-    /** Returns whether the transaction needs a commit timestamp, because it has a write or something that counts as one. */
     private boolean hasWrites() {
-        return queue.hasWrites()
-                || runner.getBufferedCount() > 0
-                || (state != State.SPLIT && runner.hasLockingRead())
-                || runner.isTransactionUnanswered()
-                || (atomic && runner.hasAttemptedWrite());
+        return runner.needsCommit(getMode());
     }
 
     private void warnIfImplicit(boolean implicit) {

@@ -97,7 +97,7 @@ final class FreightMix {
                 .steps();
     }
 
-    List<Step> drawSteps(Kind kind) {
+    List<PipelineStep> drawSteps(Kind kind) {
         requestCount++;
         long depotId = random.nextLong(500);
         return switch (kind) {
@@ -132,9 +132,9 @@ final class FreightMix {
     }
 
     /** One pipeline in 20 has an INSERT of the key 0, which exists. */
-    private List<Step> drawPipeline(int length, IntPredicate isBlind, boolean isSplit, LongSupplier keys) {
+    private List<PipelineStep> drawPipeline(int length, IntPredicate isBlind, boolean isSplit, LongSupplier keys) {
         int failureIndex = random.nextInt(20) == 0 ? random.nextInt(length / 5) * 5 : -1;
-        List<Step> steps = new ArrayList<>();
+        List<PipelineStep> steps = new ArrayList<>();
         int transactionCount = 0;
         for (int index = 0; index < length; index++) {
             Statement statement = isBlind.test(index)
@@ -146,12 +146,13 @@ final class FreightMix {
                     : createStatement(SET_DOCK, random.nextLong(40), keys.getAsLong());
             boolean isCommitPoint = index == length - 1 || (isSplit && !isBlind.test(index));
             boolean endsTransaction = isCommitPoint || (isSplit && !isBlind.test(index + 1));
-            steps.add(new Step(statement, endsTransaction ? createId(++transactionCount) : null, isCommitPoint));
+            steps.add(
+                    new PipelineStep(statement, endsTransaction ? createId(++transactionCount) : null, isCommitPoint));
         }
         return steps;
     }
 
-    private List<Step> drawIngest() {
+    private List<PipelineStep> drawIngest() {
         List<Long> holds = new ArrayList<>();
         List<Long> events = new ArrayList<>();
         for (int index = 0; index < INGEST_BATCH_SIZE; index++) {
@@ -161,11 +162,11 @@ final class FreightMix {
             }
         }
         return List.of(
-                new Step(createStatement(insertHolds, holds.toArray()), null, false),
-                new Step(createStatement(insertEvents, events.toArray()), createId(1), true));
+                new PipelineStep(createStatement(insertHolds, holds.toArray()), null, false),
+                new PipelineStep(createStatement(insertEvents, events.toArray()), createId(1), true));
     }
 
-    private List<Step> drawUpsert() {
+    private List<PipelineStep> drawUpsert() {
         List<Long> parameters = new ArrayList<>();
         random.longs(0, SHIPMENT_COUNT)
                 .distinct()
@@ -188,8 +189,8 @@ final class FreightMix {
         return TransactionId.Request.createNumbered("timed:" + ID_TIME_MILLIS + ":3f9k2m1x-" + requestCount, number);
     }
 
-    private List<Step> createSingleStep(String sql, Object... parameters) {
-        return List.of(new Step(createStatement(sql, parameters), createId(1), true));
+    private List<PipelineStep> createSingleStep(String sql, Object... parameters) {
+        return List.of(new PipelineStep(createStatement(sql, parameters), createId(1), true));
     }
 
     private Statement createStatement(String sql, Object... parameters) {

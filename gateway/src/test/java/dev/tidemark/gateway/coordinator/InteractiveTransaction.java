@@ -57,7 +57,6 @@ final class InteractiveTransaction {
         SplittableRandom random = platform.getRandom();
         // The sequencer folds a transaction row by row only if every statement allows it.
         boolean isInPlace = platform.drawChance(0.4);
-        transaction.enableAtomicMode();
         for (int remaining = random.nextInt(MAX_STATEMENT_COUNT) + 1; remaining > 0; remaining--) {
             if (platform.drawChance(0.1)) {
                 if (lockAccount(random.nextInt(ID_COUNT), cancellation) instanceof SqlError error) {
@@ -169,7 +168,7 @@ final class InteractiveTransaction {
         hasAttemptedWrite |= isWrite;
         try {
             if (isWrite) {
-                StatementResult result = transaction.bufferWrite(statement, null, cancellation);
+                StatementResult result = transaction.bufferWrite(statement, SimulatedClient.ATOMIC, cancellation);
                 List<Row> rows = SimulatedClient.collectRows(result.rows());
                 events.add(new Answer(
                         operation, true, result.rowCount(), operation.sql().contains("RETURNING") ? rows : null));

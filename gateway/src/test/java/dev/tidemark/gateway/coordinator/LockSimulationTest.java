@@ -201,8 +201,11 @@ class LockSimulationTest {
                 SimulatedClient client, Operation write, BiConsumer<TreeMap<Long, Long>, List<Row>> replay) {
             try (Transaction transaction = client.beginTransaction()) {
                 TransactionId id = client.createId(false);
-                CommitReport report = transaction.commit(
-                        List.of(new Step(client.createStatement(write), id, true)), id, new Cancellation());
+                CommitReport report = PipelineStep.commitSteps(
+                        transaction,
+                        List.of(new PipelineStep(client.createStatement(write), id, true)),
+                        id,
+                        new Cancellation());
                 assertThat(report.error()).isNull();
                 List<Row> rows =
                         SimulatedClient.collectRows(report.results().getFirst().rows());
@@ -340,7 +343,7 @@ class LockSimulationTest {
                                         : "UPDATE jobs SET version = version + 1 WHERE id = $1",
                                 hold.id());
                         transaction
-                                .bufferWrite(client.createStatement(write), null, new Cancellation())
+                                .bufferWrite(client.createStatement(write), SimulatedClient.ATOMIC, new Cancellation())
                                 .rows()
                                 .close();
                         newVersions.put(hold.id(), deletes ? Long.MAX_VALUE : receivedVersions.get(hold.id()) + 1);
@@ -349,7 +352,8 @@ class LockSimulationTest {
             }
 
             private long commit() {
-                CommitReport report = transaction.commit(List.of(), client.createId(false), new Cancellation());
+                CommitReport report =
+                        PipelineStep.commitSteps(transaction, List.of(), client.createId(false), new Cancellation());
                 if (report.error() != null) {
                     throw report.error().toException();
                 }

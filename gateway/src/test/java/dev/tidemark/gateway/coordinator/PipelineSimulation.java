@@ -31,10 +31,12 @@ final class PipelineSimulation {
     final List<SessionModel> sessions = new ArrayList<>();
     private final SplittableRandom random;
     private final RequestLimits limits;
+    private final UnaryOperator<Coordinator> coordinatorWrapper;
     private PlanCache plans;
     private double clientFaultProbability;
 
-    PipelineSimulation(long seed) {
+    PipelineSimulation(long seed, UnaryOperator<Coordinator> coordinatorWrapper) {
+        this.coordinatorWrapper = coordinatorWrapper;
         platform = new SimulatedPlatform(seed);
         random = platform.getRandom();
         cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
@@ -43,8 +45,7 @@ final class PipelineSimulation {
                 : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
     }
 
-    /** Runs requests with faults and then without, until all have finished, and checks the history. */
-    void runRequests() {
+    void createTables() {
         platform.runInBackground(() -> {
             PipelineClient administrator = new PipelineClient(this, GatewayOptions.DEFAULT_USER.name(), false);
             LedgerModel.SCHEMA.forEach(administrator::executeDdl);
@@ -52,7 +53,11 @@ final class PipelineSimulation {
             administrator.disconnect();
         });
         platform.runUntilIdle(TIMEOUT_NANOS);
+    }
 
+    /** Runs requests with faults and then without, until all have finished, and checks the history. */
+    void runRequests() {
+        createTables();
         cluster.setFaultProbability(random.nextInt(3) * 0.02);
         clientFaultProbability = random.nextInt(3) * 0.08;
         runClients("faulty", FAULTY_REQUEST_COUNT);
@@ -84,7 +89,8 @@ final class PipelineSimulation {
         if (platform.drawChance(clientFaultProbability)) {
             settings.put("statement_timeout", Integer.toString(random.nextInt(2, 20)));
         }
-        Coordinator coordinator = new SimulatedGateway(platform, cluster, limits, Map.of()).createCoordinator();
+        Coordinator coordinator =
+                coordinatorWrapper.apply(new SimulatedGateway(platform, cluster, limits, Map.of()).createCoordinator());
         return new SimulatedConnection(
                 platform, cluster.getStore(), coordinator, this::getPlanCache, userName, settings);
     }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class PipelineSimulationTest {
     }
 
     private static PipelineSimulation runSimulation(long seed) {
-        PipelineSimulation simulation = new PipelineSimulation(seed);
+        PipelineSimulation simulation = new PipelineSimulation(seed, UnaryOperator.identity());
         try {
             simulation.runRequests();
             return simulation;

@@ -45,7 +45,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
     private static final int PARTITION_COUNT = 48;
     private static final long MAX_TAIL_BYTES = 128 << 20;
     private static final NodeAddress ADDRESS = new NodeAddress("worker", 1);
-    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
+    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, (_, _) -> List.of());
 
     /** Under this clock timestamps are consecutive, so they do not depend on how requests are grouped into entries. */
     private static final SequencerClock STOPPED_CLOCK = new SequencerClock() {
@@ -143,21 +143,20 @@ final class RequestRecorder implements Transport, LeaderCaller {
         throw new UnsupportedOperationException("cannot serve " + endpoint.name());
     }
 
-    private void commitSteps(List<Step> steps) {
+    private void commitSteps(List<PipelineStep> steps) {
         TransactionState state = new TransactionState(services, OPTIONS);
         ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
         List<CommitRequest.Boundary> boundaries = new ArrayList<>();
-        try (Workspace workspace = new Workspace(services, state, clusterSnapshot, false)) {
-            for (Step step : steps) {
-                workspace.add(step.statement());
+        try (Workspace workspace = new Workspace(state, new StepList(), clusterSnapshot, false)) {
+            for (PipelineStep step : steps) {
+                workspace.addStep(new Step.Pending(step.statement()));
                 if (step.transactionId() != null) {
                     int endIndex = workspace.getLive().getStatements().size();
                     boundaries.add(new CommitRequest.Boundary(endIndex, step.transactionId(), step.commitPoint()));
                 }
             }
-            SqlError error = new CommitRound(services, state, workspace, boundaries, null)
-                    .run()
-                    .error();
+            SqlError error =
+                    new CommitRound(state, workspace, boundaries, null).run().error();
             if (error != null && error.state() != SqlState.UNIQUE_VIOLATION) {
                 throw error.toException();
             }

@@ -107,7 +107,7 @@ class RowFoldTest {
                             .sorted()
                             .toList());
         }
-        lines.add(report.committedStatementCount() + " committed, error "
+        lines.add(report.timestamps().size() + " committed, error "
                 + (report.error() == null ? null : report.error().state()));
         return lines;
     }

@@ -27,7 +27,7 @@ import java.util.function.UnaryOperator;
 /** One session in atomic mode on a simulated cluster of its own. Its statements are planned again after DDL, as real ones are. */
 final class ScriptedSession {
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
-    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, false, (_, _) -> List.of());
+    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, (_, _) -> List.of());
 
     final SimulatedPlatform platform;
     final SimulatedCluster cluster;
@@ -99,9 +99,7 @@ final class ScriptedSession {
     }
 
     Transaction beginTransaction() {
-        Transaction transaction = coordinator.beginTransaction(OPTIONS);
-        transaction.enableAtomicMode();
-        return transaction;
+        return coordinator.beginTransaction(OPTIONS);
     }
 
     /** Answers {@code pipeline} in {@code transaction} as a Sync does, and returns the rows of all its statements. */
@@ -109,7 +107,7 @@ final class ScriptedSession {
         List<Statement> statements =
                 pipeline.stream().map(this::createStatement).toList();
         if (statements.size() > 1) {
-            transaction.prefetchKeys(statements, cancellation);
+            transaction.prefetchKeys(statements, SimulatedClient.ATOMIC, cancellation);
         }
         List<Row> rows = new ArrayList<>();
         for (int index = 0; index < statements.size(); index++) {
@@ -118,7 +116,7 @@ final class ScriptedSession {
                     pipeline.get(index).startsWith("SELECT")
                             ? transaction.executeQuery(statements.get(index), cancellation)
                             : transaction
-                                    .bufferWrite(statements.get(index), null, cancellation)
+                                    .bufferWrite(statements.get(index), SimulatedClient.ATOMIC, cancellation)
                                     .rows()));
         }
         return rows;
@@ -136,22 +134,17 @@ final class ScriptedSession {
 
     /** Commits and closes {@code transaction}, which ends with {@code lastStatements}. An exception becomes the report's error. */
     CommitReport commit(Transaction transaction, String... lastStatements) {
-        List<Step> steps = List.of(lastStatements).stream()
-                .map(sql -> new Step(createStatement(sql), null, false))
+        List<PipelineStep> steps = List.of(lastStatements).stream()
+                .map(sql -> new PipelineStep(createStatement(sql), null, false))
                 .toList();
         try (transaction) {
-            return transaction.commit(
+            return PipelineStep.commitSteps(
+                    transaction,
                     steps,
                     new TransactionId.Request("transaction" + transactionCount.incrementAndGet()),
                     new Cancellation());
         } catch (SqlException e) {
-            return new CommitReport(
-                    List.of(),
-                    0,
-                    List.of(),
-                    e.getError(),
-                    0,
-                    transaction.getProgress().statistics());
+            return CommitReport.createFailed(e.getError(), List.of());
         }
     }
 

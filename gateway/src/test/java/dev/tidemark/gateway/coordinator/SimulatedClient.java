@@ -35,9 +35,12 @@ import java.util.stream.Stream;
 
 /** One session on its own real coordinator. It sends random transactions and records what it is told. */
 final class SimulatedClient {
+    static final WriteOptions ATOMIC = new WriteOptions(WriteOptions.Mode.ATOMIC, null, List.of(), false);
+
+    private static final WriteOptions SPLIT = new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false);
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS =
-            new TransactionOptions(null, null, 0, false, (_, _) -> List.of(), Runnable::run);
+            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run);
 
     /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
@@ -121,17 +124,18 @@ final class SimulatedClient {
 
     CommitReport executeWrite(String sql, TransactionId id) {
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
-            return transaction.commit(List.of(new Step(createStatement(sql), id, true)), id, new Cancellation());
+            return PipelineStep.commitSteps(
+                    transaction, List.of(new PipelineStep(createStatement(sql), id, true)), id, new Cancellation());
         }
     }
 
     /** Commits {@code statements} as one transaction, or if {@code isSplit} as one each. */
     CommitReport executeWrites(List<String> statements, boolean isSplit) {
-        List<Step> steps = statements.stream()
-                .map(sql -> new Step(createStatement(sql), isSplit ? createId(false) : null, isSplit))
+        List<PipelineStep> steps = statements.stream()
+                .map(sql -> new PipelineStep(createStatement(sql), isSplit ? createId(false) : null, isSplit))
                 .toList();
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
-            return transaction.commit(steps, createId(false), new Cancellation());
+            return PipelineStep.commitSteps(transaction, steps, createId(false), new Cancellation());
         }
     }
 
@@ -139,7 +143,7 @@ final class SimulatedClient {
     Transaction bufferWrite(String sql) {
         Transaction transaction = coordinator.beginTransaction(OPTIONS);
         transaction
-                .bufferWrite(createStatement(sql), null, new Cancellation())
+                .bufferWrite(createStatement(sql), SPLIT, new Cancellation())
                 .rows()
                 .close();
         return transaction;
@@ -148,13 +152,12 @@ final class SimulatedClient {
     /** Returns an open transaction in atomic mode that has answered {@code statements}. */
     Transaction runInteractively(String... statements) {
         Transaction transaction = coordinator.beginTransaction(OPTIONS);
-        transaction.enableAtomicMode();
         for (String sql : statements) {
             collectRows(
                     sql.startsWith("SELECT")
                             ? transaction.executeQuery(createStatement(sql), new Cancellation())
                             : transaction
-                                    .bufferWrite(createStatement(sql), null, new Cancellation())
+                                    .bufferWrite(createStatement(sql), ATOMIC, new Cancellation())
                                     .rows());
         }
         return transaction;
@@ -162,7 +165,7 @@ final class SimulatedClient {
 
     CommitReport commitInteractively(Transaction transaction) {
         try (transaction) {
-            return transaction.commit(List.of(), createId(false), new Cancellation());
+            return PipelineStep.commitSteps(transaction, List.of(), createId(false), new Cancellation());
         }
     }
 
@@ -185,7 +188,7 @@ final class SimulatedClient {
             if (isExplicit && !runInteractiveStatements(transaction, operations, cancellation)) {
                 return null;
             }
-            List<Step> steps = isExplicit ? List.of() : drawSteps(operations, mayCancel);
+            List<PipelineStep> steps = isExplicit ? List.of() : drawSteps(operations, mayCancel);
             return commit(transaction, operations, steps, startTimestamp, cancellation);
         } catch (SqlException e) {
             assertThat(e.getState()).as(e.getMessage()).isIn(SqlState.QUERY_CANCELED, SqlState.SERIALIZATION_FAILURE);
@@ -197,8 +200,8 @@ final class SimulatedClient {
     SqlError runQuery(Operation query) {
         Long asOfTimestamp = platform.drawChance(0.2) ? lastQueryTimestamp : null;
         long startTimestamp = asOfTimestamp == null ? history.getLatestTimestamp() : asOfTimestamp;
-        TransactionOptions options = new TransactionOptions(asOfTimestamp, null, 0, true, OPTIONS.systemRelations());
-        try (Transaction transaction = coordinator.beginTransaction(options)) {
+        TransactionOptions options = new TransactionOptions(asOfTimestamp, null, 0, OPTIONS.systemRelations());
+        try (ClusterExecution transaction = coordinator.beginDirectExecution(options)) {
             List<Row> rows = collectRows(transaction.executeQuery(createStatement(query), new Cancellation()));
             lastQueryTimestamp = transaction.getReadTimestamp();
             assertThat(lastQueryTimestamp).isGreaterThanOrEqualTo(startTimestamp);
@@ -210,7 +213,7 @@ final class SimulatedClient {
     /** Runs {@code write} by itself, and returns the error that ended it without a data-dependent cause, if any. */
     SqlError runWrite(Operation write) {
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
-            List<Step> steps = List.of(new Step(createStatement(write), createId(false), true));
+            List<PipelineStep> steps = List.of(new PipelineStep(createStatement(write), createId(false), true));
             return commit(transaction, List.of(write), steps, history.getLatestTimestamp(), new Cancellation());
         }
     }
@@ -265,7 +268,7 @@ final class SimulatedClient {
             Operation write = LedgerModel.drawBlindWrite(random);
             try {
                 transaction
-                        .bufferWrite(createStatement(write), null, cancellation)
+                        .bufferWrite(createStatement(write), SPLIT, cancellation)
                         .rows()
                         .close();
             } catch (SqlException e) {
@@ -294,7 +297,7 @@ final class SimulatedClient {
     }
 
     /** Draws one statement, an atomic batch, or a pipeline in which each read-dependent write is a commit point. */
-    private List<Step> drawSteps(List<Operation> operations, boolean needsRequestIds) {
+    private List<PipelineStep> drawSteps(List<Operation> operations, boolean needsRequestIds) {
         int count = random.nextBoolean() ? 1 : random.nextInt(2, 7);
         boolean isAtomic = random.nextBoolean();
         boolean isInPlace = count > 1 && platform.drawChance(0.3);
@@ -309,7 +312,7 @@ final class SimulatedClient {
                                             ? LedgerModel.drawInPlaceWrite(random)
                                             : source.drawReadDependentWrite(random));
         }
-        List<Step> steps = new ArrayList<>();
+        List<PipelineStep> steps = new ArrayList<>();
         // As in a pipeline with a request id. Some start near the end of a block of ids that can share an outcome row.
         String pipelineId = platform.drawChance(0.3) ? createRequestText(++transactionCount) : null;
         int number = platform.drawChance(0.7) ? 1 : random.nextInt(62, 66);
@@ -318,7 +321,7 @@ final class SimulatedClient {
                     index == count - 1 || (!isAtomic && !operations.get(index).isBlind());
             boolean endsTransaction =
                     isCommitPoint || (!isAtomic && !operations.get(index + 1).isBlind());
-            steps.add(new Step(
+            steps.add(new PipelineStep(
                     createStatement(operations.get(index)),
                     !endsTransaction
                             ? null
@@ -333,16 +336,16 @@ final class SimulatedClient {
     private SqlError commit(
             Transaction transaction,
             List<Operation> operations,
-            List<Step> steps,
+            List<PipelineStep> steps,
             long startTimestamp,
             Cancellation cancellation) {
         TransactionId lastId =
                 steps.isEmpty() ? createId(false) : steps.getLast().transactionId();
         CommitReport report;
         try {
-            report = transaction.commit(steps, lastId, cancellation);
+            report = PipelineStep.commitSteps(transaction, steps, lastId, cancellation);
         } catch (SqlException e) {
-            report = new CommitReport(List.of(), 0, List.of(), e.getError(), 0, null);
+            report = CommitReport.createFailed(e.getError(), List.of());
         }
         List<List<Row>> results =
                 report.results().stream().map(SimulatedClient::collectRows).toList();
@@ -399,12 +402,12 @@ final class SimulatedClient {
         return error;
     }
 
-    private void resubmitIfNamed(List<Step> steps, CommitReport first, List<List<Row>> firstResults) {
+    private void resubmitIfNamed(List<PipelineStep> steps, CommitReport first, List<List<Row>> firstResults) {
         if (steps.size() == 1
                 && steps.getFirst().transactionId() instanceof TransactionId.Request id
                 && first.statistics().stagedChunkCount() == 0) {
             try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
-                CommitReport second = transaction.commit(steps, id, new Cancellation());
+                CommitReport second = PipelineStep.commitSteps(transaction, steps, id, new Cancellation());
                 SqlError error = second.error() != null
                         ? second.error()
                         : second.results().getFirst().unavailableError();
@@ -454,9 +457,7 @@ final class SimulatedClient {
     }
 
     Transaction beginTransaction() {
-        Transaction transaction = coordinator.beginTransaction(OPTIONS);
-        transaction.enableAtomicMode();
-        return transaction;
+        return coordinator.beginTransaction(OPTIONS);
     }
 
     private Statement createStatement(String sql) {

@@ -32,6 +32,7 @@ class ViewPredicateSimulationTest {
     private static final int HUB_COUNT = 4;
     private static final int TRUCK_COUNT = 8;
     private static final int SHIPMENT_COUNT = 48;
+    private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, (_, _) -> List.of());
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final Map<String, String> SETTINGS = Map.of("app.hub", "1", "app.status", "s1");
     private static final String JOIN = " FROM trucks t JOIN shipments s ON s.truck_id = t.id";
@@ -135,8 +136,7 @@ class ViewPredicateSimulationTest {
                 compareAutocommitReads(predicate);
             }
             compareAutocommitReads(widerPredicate);
-            try (Transaction transaction = beginTransaction(false)) {
-                transaction.enableAtomicMode();
+            try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
                 for (String selection : List.of(predicate, widerPredicate)) {
                     if (random.nextBoolean()) {
                         runStatement(transaction, drawWrite());
@@ -145,20 +145,23 @@ class ViewPredicateSimulationTest {
                             transaction, random.nextBoolean() ? "%s" : "INSERT INTO results %s RETURNING *", selection);
                 }
                 if (random.nextInt(4) == 0) {
-                    transaction.commit(
-                            List.of(), new TransactionId.Session("reader", ++transactionCount), new Cancellation());
+                    PipelineStep.commitSteps(
+                            transaction,
+                            List.of(),
+                            new TransactionId.Session("reader", ++transactionCount),
+                            new Cancellation());
                 }
             }
         }
 
         private void compareAutocommitReads(String predicate) {
-            try (Transaction transaction = beginTransaction(true)) {
+            try (ClusterExecution transaction = coordinator.beginDirectExecution(OPTIONS)) {
                 compareReads(transaction, "%s", predicate);
             }
         }
 
         /** {@code template} is the statement around the query. */
-        private void compareReads(Transaction transaction, String template, String predicate) {
+        private void compareReads(ClusterExecution transaction, String template, String predicate) {
             String query = "SELECT hub, status, amount::bigint FROM %s v WHERE %s";
             String viewRead = template.formatted(query.formatted("stored", predicate));
             List<Row> actual = runStatement(transaction, viewRead);
@@ -226,11 +229,7 @@ class ViewPredicateSimulationTest {
             };
         }
 
-        private Transaction beginTransaction(boolean isReadOnly) {
-            return coordinator.beginTransaction(new TransactionOptions(null, null, 0, isReadOnly, (_, _) -> List.of()));
-        }
-
-        private List<Row> runStatement(Transaction transaction, String sql) {
+        private List<Row> runStatement(ClusterExecution transaction, String sql) {
             Statement statement = new Statement(
                     catalog -> plans.computeIfAbsent(sql, _ -> {
                         Action action = PLANNER.plan(StatementParser.parse(sql).getFirst(), catalog, List.of())
@@ -245,8 +244,8 @@ class ViewPredicateSimulationTest {
                 return SimulatedClient.collectRows(
                         sql.startsWith("SELECT")
                                 ? transaction.executeQuery(statement, new Cancellation())
-                                : transaction
-                                        .bufferWrite(statement, null, new Cancellation())
+                                : ((Transaction) transaction)
+                                        .bufferWrite(statement, SimulatedClient.ATOMIC, new Cancellation())
                                         .rows());
             } catch (SqlException e) {
                 throw new AssertionError(sql + " fails, over " + definition, e);

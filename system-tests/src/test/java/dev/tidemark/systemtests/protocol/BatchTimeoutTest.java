@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -40,9 +39,6 @@ class BatchTimeoutTest extends ProtocolFixture {
         String transcript = client.runPipeline("SELECT id, v FROM t ORDER BY v DESC", SLOW_STATEMENT);
 
         assertThat(transcript).endsWith("E(57014) Z(I)");
-        allowFailure(
-                "K474",
-                () -> assertThat(transcript.substring(Math.max(0, transcript.length() - 80)))
-                        .contains("C(SELECT 20000)"));
+        assertThat(transcript.substring(Math.max(0, transcript.length() - 80))).contains("C(SELECT 20000)");
     }
 }
