@@ -69,7 +69,7 @@ final class CatalogCommit {
         change.writes().forEach(write -> workspace.addStep(new Step.Ddl(write)));
         CommitReport report = new CommitRound(state, workspace, boundaries, change).run();
         if (report.error() == null) {
-            state.getServices().snapshots().tryRefresh();
+            state.getCluster().snapshots().tryRefresh();
         }
         return report;
     }

@@ -5,12 +5,10 @@ import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.SequencerProtocol;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
@@ -27,16 +25,20 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     private static final long CALL_TIMEOUT_MILLIS = 5_000;
 
-    private final Services services;
+    private final TransactionServices services;
 
+    private final ClusterClient cluster;
+    private final ReadCaches caches;
     private final BooleanSupplier isNodeAccepted;
 
-    ClusterCoordinator(Services services) {
+    ClusterCoordinator(TransactionServices services) {
         this(services, () -> true);
     }
 
-    private ClusterCoordinator(Services services, BooleanSupplier isNodeAccepted) {
+    private ClusterCoordinator(TransactionServices services, BooleanSupplier isNodeAccepted) {
         this.services = services;
+        cluster = services.cluster();
+        caches = services.workers().caches();
         this.isNodeAccepted = isNodeAccepted;
     }
 
@@ -49,29 +51,28 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
             MeterRegistry registry,
             BooleanSupplier isNodeAccepted) {
         this(
-                Services.create(
-                        nodeId, Platform.SYSTEM, RequestLimits.DEFAULT, resources, transport, LeaderCaller.of(leader)),
+                TransactionServices.create(
+                        nodeId,
+                        RequestLimits.DEFAULT,
+                        resources,
+                        ClusterClient.create(Platform.SYSTEM, LeaderCaller.of(leader)),
+                        transport,
+                        ReadCaches.create(resources.memory(), Platform.SYSTEM)),
                 isNodeAccepted);
-        services.snapshots().startPolling();
-        registry.gauge("tidemark.coordinator.history.holds", services.holds(), Set::size);
-        FunctionCounter.builder(
-                        "tidemark.view.cache.hits",
-                        services,
-                        shared ->
-                                shared.results().getHitCount() + shared.copies().getHitCount())
+        cluster.snapshots().startPolling();
+        registry.gauge("tidemark.coordinator.history.holds", cluster.holds(), Set::size);
+        FunctionCounter.builder("tidemark.view.cache.hits", caches, ReadCaches::getHitCount)
                 .register(registry);
     }
 
     /** Returns what this gateway reports in its heartbeats, and frees the shared state of readers that have stopped. */
     public GatewayStatus getStatus() {
-        long knownTimestamp = services.snapshots().getSnapshot().timestamp();
-        services.recentChanges().discardIdleWindows(knownTimestamp);
-        services.copies().discardIdleCopies(knownTimestamp);
-        services.queries().discardQueries(knownTimestamp);
+        long knownTimestamp = cluster.snapshots().getSnapshot().timestamp();
+        caches.discardIdleEntries(knownTimestamp);
         return new GatewayStatus(
-                services.sequencer().copyStageIds(),
-                services.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min)
-                        - services.copies().getMaxAgeMicros());
+                cluster.sequencer().copyStageIds(),
+                cluster.holds().stream().mapToLong(HistoryHold::getTimestamp).reduce(knownTimestamp, Math::min)
+                        - caches.copies().getMaxAgeMicros());
     }
 
     @Override
@@ -88,22 +89,22 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public Catalog getCatalog() {
-        return services.snapshots().getSnapshot().catalog();
+        return cluster.snapshots().getSnapshot().catalog();
     }
 
     @Override
     public Topology getTopology() {
-        return services.snapshots().getSnapshot().topology();
+        return cluster.snapshots().getSnapshot().topology();
     }
 
     @Override
     public Catalog refreshCatalog(Cancellation cancellation) {
-        return services.snapshots().refreshSnapshot(cancellation).catalog();
+        return cluster.snapshots().refreshSnapshot(cancellation).catalog();
     }
 
     @Override
     public long readLatestTimestamp(Cancellation cancellation) {
-        return services.snapshots().refreshSnapshot(cancellation).timestamp();
+        return cluster.snapshots().refreshSnapshot(cancellation).timestamp();
     }
 
     @Override
@@ -129,38 +130,42 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public OutcomeStore getOutcomes() {
-        return new ClusterOutcomeStore(services);
+        return services.outcomes();
+    }
+
+    @Override
+    public long purgeOutcomes(long timestamp, Cancellation cancellation) {
+        return new OutcomePurge(this, cluster, cancellation).purgeOutcomes(timestamp);
     }
 
     /** Appends {@code record} to the log. It may be appended more than once. */
     public void proposeRecord(ControlRecord record, Cancellation cancellation) {
-        services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
+        cluster.proposeRecord(record, cancellation);
     }
 
     @Override
     public ClusterSource openSource(Cancellation cancellation) {
-        return services.openSource(() -> cancellation, this::getCatalog, null, MemoryContext.UNTRACKED);
+        return services.workers().openSource(cancellation);
     }
 
     @Override
     public HistoryHold holdHistory(long timestamp) {
-        return new HistoryHold(services.holds(), timestamp);
+        return cluster.holdHistory(timestamp);
     }
 
     @Override
     public List<SequencerProtocol.ContendedKey> listContendedKeys(Cancellation cancellation) {
-        return new RetryPolicy(services.platform(), cancellation)
-                .repeatUntilAnswered(() -> services.leader()
+        return new RetryPolicy(cluster.platform(), cancellation)
+                .repeatUntilAnswered(() -> cluster.leader()
                         .call(SequencerProtocol.GET_CONTENDED_KEYS, Empty.INSTANCE, CALL_TIMEOUT_MILLIS))
                 .keys();
     }
 
     @Override
     public void close() {
-        services.shutdown().cancel(SqlError.of(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down"));
-        services.snapshots().close();
+        cluster.shutdown().cancel(SqlError.of(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down"));
+        cluster.snapshots().close();
         // The memory pool outlives this coordinator.
-        services.recentChanges().discardIdleWindows(Long.MAX_VALUE);
-        services.copies().discardIdleCopies(Long.MAX_VALUE);
+        caches.discardIdleEntries(Long.MAX_VALUE);
     }
 }

@@ -13,8 +13,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.memory.MemoryContext;
-import dev.tidemark.dataflow.source.DataSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,19 +24,21 @@ import org.jspecify.annotations.Nullable;
 final class ClusterOutcomeStore implements OutcomeStore {
     private static final int MAX_BARRIER_ID_COUNT = 1_000;
 
-    private final Services services;
+    private final ClusterClient cluster;
+    private final WorkerClient workers;
 
-    ClusterOutcomeStore(Services services) {
-        this.services = services;
+    ClusterOutcomeStore(ClusterClient cluster, WorkerClient workers) {
+        this.cluster = cluster;
+        this.workers = workers;
     }
 
     /** A pipeline stops at its first transaction that does not commit, so one fence covers all later ones. */
     @Override
     public LookUp lookUpPipeline(TransactionId.Request id, Cancellation cancellation) {
-        RetryPolicy retries = new RetryPolicy(services.platform(), cancellation);
+        RetryPolicy retries = new RetryPolicy(cluster.platform(), cancellation);
         List<Outcome> committed = new ArrayList<>();
         while (true) {
-            ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
+            ClusterSnapshot clusterSnapshot = cluster.snapshots().refreshSnapshot(cancellation);
             if (clusterSnapshot.catalog().isRestoring()) {
                 throw OutcomeErrors.createRestoring(id).toException();
             }
@@ -56,7 +56,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
             }
             SequencerRequest fence = new SequencerRequest.Fence(
                     TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
-            switch (services.sequencer().sendOnce(fence, cancellation)) {
+            switch (cluster.sequencer().sendOnce(fence, cancellation)) {
                 case SequencerResponse.Done _ -> {
                     boolean isKnown = !committed.isEmpty()
                             || !clusterSnapshot.outcomeHorizon().mayBeForgotten(id);
@@ -75,9 +75,9 @@ final class ClusterOutcomeStore implements OutcomeStore {
     /** The horizon has fenced the pipeline. Its outcomes are complete if the first was not discardable while they were read. */
     private LookUp lookUpExpired(TransactionId.Request id, Cancellation cancellation) {
         List<Outcome> committed = new ArrayList<>();
-        readCommitted(id, committed, services.snapshots().refreshSnapshot(cancellation), cancellation);
+        readCommitted(id, committed, cluster.snapshots().refreshSnapshot(cancellation), cancellation);
         OutcomeHorizon horizon =
-                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
+                cluster.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         boolean isKnown = !committed.isEmpty() && committed.getFirst().timestamp() >= horizon.expiryTimestamp();
         return new LookUp(isKnown ? committed : List.of(), isKnown, horizon.getRetainedSince(id));
     }
@@ -112,7 +112,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
     public LookUp lookUpSession(String sessionId, boolean fence, Cancellation cancellation) {
         OptionalLong parsedStart = SessionIds.parseStartTimestamp(sessionId);
         long startTimestamp = parsedStart.orElse(0);
-        if (startTimestamp > services.snapshots().refreshSnapshot(cancellation).timestamp()) {
+        if (startTimestamp > cluster.snapshots().refreshSnapshot(cancellation).timestamp()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "\"" + sessionId + "\" is not the id of a session of this cluster");
@@ -122,12 +122,12 @@ final class ClusterOutcomeStore implements OutcomeStore {
             return new LookUp(List.of(), false, getHorizon().getRetainedSince(new TransactionId.Session(sessionId, 1)));
         }
         if (fence) {
-            proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
+            cluster.proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
         }
-        long timestamp = services.snapshots().refreshSnapshot(cancellation).timestamp();
-        List<Outcome> outcomes = OutcomeReader.readSession(openSource(cancellation), sessionId, timestamp);
+        long timestamp = cluster.snapshots().refreshSnapshot(cancellation).timestamp();
+        List<Outcome> outcomes = OutcomeReader.readSession(workers.openSource(cancellation), sessionId, timestamp);
         OutcomeHorizon horizon =
-                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
+                cluster.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         long retainedSince = parsedStart.isEmpty()
                 ? Math.max(horizon.purgeTimestamp(), horizon.restoreTimestamp())
                 : horizon.getRetainedSince(new TransactionId.Session(sessionId, 1));
@@ -139,13 +139,13 @@ final class ClusterOutcomeStore implements OutcomeStore {
     @Override
     public void resolveAttempts(List<TransactionId> ids, Cancellation cancellation) {
         for (List<TransactionId> batch : Lists.partition(ids, MAX_BARRIER_ID_COUNT)) {
-            services.sequencer().sendRequest(new SequencerRequest.Barrier(batch), cancellation);
+            cluster.sequencer().sendRequest(new SequencerRequest.Barrier(batch), cancellation);
         }
     }
 
     @Override
     public @Nullable Outcome findCommitted(TransactionId.Request id, Cancellation cancellation) {
-        return findCommitted(id, services.snapshots().refreshSnapshot(cancellation), cancellation);
+        return findCommitted(id, cluster.snapshots().refreshSnapshot(cancellation), cancellation);
     }
 
     /** Like {@link #findCommitted(TransactionId.Request, Cancellation)}, as of {@code clusterSnapshot}. */
@@ -174,7 +174,7 @@ final class ClusterOutcomeStore implements OutcomeStore {
         // Another gateway may just have accepted permanent ids.
         if (getHorizon().refusesNewPermanentIds()
                 && id.isPermanent()
-                && services.snapshots()
+                && cluster.snapshots()
                         .refreshSnapshot(cancellation)
                         .outcomeHorizon()
                         .refusesNewPermanentIds()) {
@@ -185,45 +185,26 @@ final class ClusterOutcomeStore implements OutcomeStore {
     @Override
     public boolean acceptPermanentIds(Cancellation cancellation) {
         OutcomeHorizon horizon =
-                services.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
+                cluster.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         if (!horizon.refusesNewPermanentIds()) {
             return false;
         }
-        proposeRecord(new ControlRecord.PermanentIdsAccepted(horizon.getGapTimestamp()), cancellation);
+        cluster.proposeRecord(new ControlRecord.PermanentIdsAccepted(horizon.getGapTimestamp()), cancellation);
         return true;
     }
 
     @Override
-    public long purgeOutcomes(long timestamp, Cancellation cancellation) {
-        OutcomePurge purge = new OutcomePurge(services, cancellation);
-        purge.announceMarkers();
-        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(cancellation);
-        long endTimestamp = Math.min(timestamp, clusterSnapshot.timestamp() + 1);
-        purge.purgeRows(openSource(cancellation), clusterSnapshot, endTimestamp);
-        return endTimestamp;
-    }
-
-    @Override
     public OutcomeHorizon getHorizon() {
-        return services.snapshots().getSnapshot().outcomeHorizon();
+        return cluster.snapshots().getSnapshot().outcomeHorizon();
     }
 
     @Override
     public long getKnownTimestamp() {
-        return services.snapshots().getSnapshot().timestamp();
-    }
-
-    private void proposeRecord(ControlRecord record, Cancellation cancellation) {
-        services.sequencer().sendRequest(new SequencerRequest.Propose(record), cancellation);
+        return cluster.snapshots().getSnapshot().timestamp();
     }
 
     private OutcomeReader openReader(
             List<TransactionId> ids, ClusterSnapshot clusterSnapshot, Cancellation cancellation) {
-        return new OutcomeReader(services, openSource(cancellation), ids, clusterSnapshot.timestamp());
-    }
-
-    private DataSource openSource(Cancellation cancellation) {
-        return services.openSource(
-                () -> cancellation, () -> services.snapshots().getSnapshot().catalog(), null, MemoryContext.UNTRACKED);
+        return new OutcomeReader(getHorizon(), workers.openSource(cancellation), ids, clusterSnapshot.timestamp());
     }
 }

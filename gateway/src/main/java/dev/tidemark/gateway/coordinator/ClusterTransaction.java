@@ -58,8 +58,7 @@ final class ClusterTransaction implements Transaction {
 
     private @Nullable ReplayedWrites findReplay(
             TransactionId.Request id, ClusterSnapshot clusterSnapshot, List<UndoneWrite> unorderedWrites) {
-        Outcome outcome = new ClusterOutcomeStore(state.getServices())
-                .findCommitted(id, clusterSnapshot, state.getCancellation());
+        Outcome outcome = state.getServices().outcomes().findCommitted(id, clusterSnapshot, state.getCancellation());
         if (outcome == null) {
             return null;
         }

@@ -39,7 +39,8 @@ final class CommitRound {
 
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
-    private final Services services;
+    private final TransactionServices services;
+    private final ClusterClient cluster;
     private final TransactionState state;
     private final Workspace workspace;
     private final LiveTransaction live;
@@ -60,6 +61,7 @@ final class CommitRound {
             List<Boundary> boundaries,
             @Nullable CatalogChange catalogChange) {
         services = state.getServices();
+        cluster = state.getCluster();
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
@@ -67,11 +69,11 @@ final class CommitRound {
         outcomes = new RecordedOutcomes(
                 state, workspace, boundaries, catalogChange == null ? null : catalogChange.signature());
         live = workspace.getLive();
-        long ownerId = services.platform().generateRandom();
+        long ownerId = cluster.platform().generateRandom();
         reservations = new ReservationPolicy(ownerId);
-        lease = new JoinedRowLease(services, state, workspace, ownerId);
+        lease = new JoinedRowLease(state, workspace, ownerId);
         requiredLocks = new RequiredLocks(state, workspace);
-        catchUpStartNanos = services.platform().getNanos();
+        catchUpStartNanos = cluster.platform().getNanos();
     }
 
     /**
@@ -154,7 +156,7 @@ final class CommitRound {
             catchUpToLatestSnapshot();
             live.evaluateStatements();
             live.checkStagedKeys();
-            long durationNanos = services.platform().getNanos() - catchUpStartNanos;
+            long durationNanos = cluster.platform().getNanos() - catchUpStartNanos;
             hasCaughtUp = live.getError() != null
                     || durationNanos < CAUGHT_UP_NANOS
                     || (RequestBuilder.isLinear(live)
@@ -198,14 +200,14 @@ final class CommitRound {
                     this::needsUpload);
             state.setPhase(Progress.Phase.COMMITTING);
             state.countAttempt();
-            long sendNanos = services.platform().getNanos();
-            switch (services.sequencer().sendOnce(request, state.getCancellation())) {
+            long sendNanos = cluster.platform().getNanos();
+            switch (cluster.sequencer().sendOnce(request, state.getCancellation())) {
                 case SequencerResponse.Committed committed -> {
                     requiredLocks.recordCommit();
                     return CommittedResults.computeResult(() -> createResult(committed));
                 }
                 case SequencerResponse.Mismatch mismatch ->
-                    catchUp(mismatch, services.platform().getNanos() - sendNanos);
+                    catchUp(mismatch, cluster.platform().getNanos() - sendNanos);
                 case SequencerResponse.Deferred(ReservationId reservationId) -> awaitReservation(reservationId);
                 case SequencerResponse.LockUnavailable _ -> awaitLocks();
                 case SequencerResponse.CatalogMismatch _ -> {
@@ -246,7 +248,7 @@ final class CommitRound {
         boolean expectsFolding = live.isSmall() || RequestBuilder.isLinear(live);
         return expectsFolding && mismatchCount == 0 && !readsQueueHead
                 ? null
-                : reservations.createRequest(services.platform().getNanos() - catchUpStartNanos, live.isSmall());
+                : reservations.createRequest(cluster.platform().getNanos() - catchUpStartNanos, live.isSmall());
     }
 
     private void catchUp(SequencerResponse.Mismatch mismatch, long callNanos) {
@@ -257,16 +259,16 @@ final class CommitRound {
             state.countReservation();
         }
         countMismatch();
-        services.snapshots()
+        cluster.snapshots()
                 .observeCommit(mismatch.timestamp(), live.getCatalog().version());
-        long catchUpNanos = services.platform().getNanos() - catchUpStartNanos - callNanos;
+        long catchUpNanos = cluster.platform().getNanos() - catchUpStartNanos - callNanos;
         if (mayLeaseRows(catchUpNanos) && lease.reviseLease(mismatch.timestamp(), catchUpNanos)) {
             catchUpToLatestSnapshot();
         } else if (mismatch.retryDelayMicros() == 0) {
-            catchUpStartNanos = services.platform().getNanos();
+            catchUpStartNanos = cluster.platform().getNanos();
             workspace.moveTo(mismatch.timestamp());
         } else {
-            services.platform()
+            cluster.platform()
                     .sleep(TimeUnit.MICROSECONDS.toNanos(mismatch.retryDelayMicros()), state.getCancellation());
             catchUpToLatestSnapshot();
         }
@@ -305,13 +307,13 @@ final class CommitRound {
         lease.releaseRows();
         Consumer<Runnable> runner =
                 Objects.requireNonNullElse(state.getOptions().leaseWaitRunner(), Runnable::run);
-        runner.accept(() -> services.sequencer().awaitReservation(reservationId, 0, state.getCancellation()));
+        runner.accept(() -> cluster.sequencer().awaitReservation(reservationId, 0, state.getCancellation()));
         state.setPhase(Progress.Phase.CATCHING_UP);
         catchUpToLatestSnapshot();
     }
 
     private void catchUpToLatestSnapshot() {
-        catchUpStartNanos = services.platform().getNanos();
+        catchUpStartNanos = cluster.platform().getNanos();
         workspace.moveTo(refreshSnapshot());
     }
 
@@ -334,11 +336,12 @@ final class CommitRound {
         }
         workspace.markStageCommitted();
         if (live.isSmall() && mismatchCount == 0) {
-            services.throttle()
-                    .recordSmallCommit(catchUpStartNanos, services.platform().getNanos());
+            services.stages()
+                    .throttle()
+                    .recordSmallCommit(catchUpStartNanos, cluster.platform().getNanos());
         }
         if (catalogChange == null) {
-            services.snapshots()
+            cluster.snapshots()
                     .observeCommit(committed.lastTimestamp(), live.getCatalog().version());
         }
         SqlError error = folded == null ? live.getError() : folded.error();
@@ -347,7 +350,7 @@ final class CommitRound {
 
     /** Returns the latest snapshot, and rebases the round's own change onto its catalog. */
     private ClusterSnapshot refreshSnapshot() {
-        ClusterSnapshot clusterSnapshot = services.snapshots().refreshSnapshot(state.getCancellation());
+        ClusterSnapshot clusterSnapshot = cluster.snapshots().refreshSnapshot(state.getCancellation());
         if (catalogChange != null) {
             catalogChange = catalogChange.rebaseOnto(clusterSnapshot.catalog()).orElseThrow(PlanChangedException::new);
         }

@@ -61,6 +61,9 @@ public interface Coordinator {
 
     OutcomeStore getOutcomes();
 
+    /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
+    long purgeOutcomes(long timestamp, Cancellation cancellation);
+
     /** Returns the stored tables. The caller must hold the history that it reads. */
     ClusterSource openSource(Cancellation cancellation);
 

@@ -26,7 +26,7 @@ record DirectExecution(TransactionState state) implements ClusterExecution {
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
         state.setCancellation(cancellation);
-        return ReplanningCursor.open(state.getServices().snapshots(), statement, cancellation, isRestart -> {
+        return ReplanningCursor.open(state.getCluster().snapshots(), statement, cancellation, isRestart -> {
             if (isRestart) {
                 // Its names may have other meanings now, and no other statement shares the snapshot.
                 state.releaseSnapshot();
@@ -50,6 +50,8 @@ record DirectExecution(TransactionState state) implements ClusterExecution {
         return !plan.readsTables() || state.getOptions().replicaIndex() != null
                 ? opener.get()
                 : state.getServices()
+                        .workers()
+                        .caches()
                         .queries()
                         .openQuery(
                                 plan,

@@ -52,7 +52,7 @@ final class JoinedRowLease implements AutoCloseable {
     private static final int KEY_OVERHEAD_BYTES = 48;
     private static final int MAX_OPEN_READ_COUNT = 32;
 
-    private final Services services;
+    private final ClusterClient cluster;
     private final TransactionState state;
     private final Workspace workspace;
     private final long ownerId;
@@ -69,8 +69,8 @@ final class JoinedRowLease implements AutoCloseable {
 
     private record Renewal(AtomicReference<LeaseRows> request, long deadlineNanos, Cancellation cancellation) {}
 
-    JoinedRowLease(Services services, TransactionState state, Workspace workspace, long ownerId) {
-        this.services = services;
+    JoinedRowLease(TransactionState state, Workspace workspace, long ownerId) {
+        cluster = state.getCluster();
         this.state = state;
         this.workspace = workspace;
         this.ownerId = ownerId;
@@ -150,25 +150,25 @@ final class JoinedRowLease implements AutoCloseable {
     private void acquireRows(long durationNanos) {
         leaseCount++;
         LeaseRows request = createRequest();
-        services.sequencer().sendRequest(request, state.getCancellation());
+        cluster.sequencer().sendRequest(request, state.getCancellation());
         Renewal started = new Renewal(
-                new AtomicReference<>(request), services.platform().getNanos() + durationNanos, new Cancellation());
+                new AtomicReference<>(request), cluster.platform().getNanos() + durationNanos, new Cancellation());
         renewal = started;
-        services.platform().runInBackground(() -> renewLease(started));
+        cluster.platform().runInBackground(() -> renewLease(started));
     }
 
     private boolean hasExpired(Renewal running) {
-        return services.platform().getNanos() - running.deadlineNanos() >= 0;
+        return cluster.platform().getNanos() - running.deadlineNanos() >= 0;
     }
 
     /** Ends the lease after its last renewal has been answered, so that no renewal can follow the end. */
     private void renewLease(Renewal running) {
         try {
             while (waitForRenewal(running.cancellation()) && !hasExpired(running)) {
-                services.sequencer()
-                        .sendOnce(Objects.requireNonNull(running.request().get()), services.shutdown());
+                cluster.sequencer()
+                        .sendOnce(Objects.requireNonNull(running.request().get()), cluster.shutdown());
             }
-            services.sequencer().sendOnce(new LeaseRows(ownerId, 0, Map.of()), services.shutdown());
+            cluster.sequencer().sendOnce(new LeaseRows(ownerId, 0, Map.of()), cluster.shutdown());
         } catch (SqlException _) {
             // The sequencer is unreachable or the gateway is stopping, and the lease times out.
         }
@@ -177,7 +177,7 @@ final class JoinedRowLease implements AutoCloseable {
     /** Returns false as soon as {@code cancellation} is cancelled. */
     private boolean waitForRenewal(Cancellation cancellation) {
         try {
-            services.platform().sleep(RENEWAL_INTERVAL_NANOS, cancellation);
+            cluster.platform().sleep(RENEWAL_INTERVAL_NANOS, cancellation);
             return true;
         } catch (SqlException _) {
             return false;

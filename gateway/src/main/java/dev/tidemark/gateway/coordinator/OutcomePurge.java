@@ -4,7 +4,6 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.PurgedIds;
 import dev.tidemark.commit.outcome.TransactionId;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -22,7 +21,7 @@ final class OutcomePurge {
     private static final int BATCH_ROW_COUNT = 1_000;
     private static final int TABLE_ID = SystemTables.PERMANENT_OUTCOMES.id();
 
-    private final Services services;
+    private final ClusterClient cluster;
     private final Coordinator coordinator;
     private final Cancellation cancellation;
     private final String sessionId;
@@ -30,17 +29,25 @@ final class OutcomePurge {
     private final List<Update> markers = new ArrayList<>();
     private long transactionCount;
 
-    OutcomePurge(Services services, Cancellation cancellation) {
-        this.services = services;
+    OutcomePurge(Coordinator coordinator, ClusterClient cluster, Cancellation cancellation) {
+        this.cluster = cluster;
         this.cancellation = cancellation;
-        coordinator = new ClusterCoordinator(services);
-        sessionId = "purge-" + Long.toHexString(services.platform().generateRandom());
+        this.coordinator = coordinator;
+        sessionId = "purge-" + Long.toHexString(cluster.platform().generateRandom());
+    }
+
+    /** See {@link Coordinator#purgeOutcomes}. */
+    long purgeOutcomes(long timestamp) {
+        announceMarkers();
+        ClusterSnapshot clusterSnapshot = cluster.snapshots().refreshSnapshot(cancellation);
+        long endTimestamp = Math.min(timestamp, clusterSnapshot.timestamp() + 1);
+        purgeRows(coordinator.openSource(cancellation), clusterSnapshot, endTimestamp);
+        return endTimestamp;
     }
 
     /** Makes every gateway read markers. One that has not learned of them has an old catalog, with which it cannot commit. */
-    void announceMarkers() {
-        services.sequencer()
-                .sendRequest(new SequencerRequest.Propose(ControlRecord.RetentionAdvanced.ofPurge(1)), cancellation);
+    private void announceMarkers() {
+        cluster.proposeRecord(ControlRecord.RetentionAdvanced.ofPurge(1), cancellation);
         CommitReport report = null;
         while (report == null) {
             report = coordinator.changeCatalog(
@@ -56,10 +63,10 @@ final class OutcomePurge {
     }
 
     /** Purges the outcomes that {@code source} has at {@code clusterSnapshot} from before {@code endTimestamp}. */
-    void purgeRows(DataSource source, ClusterSnapshot clusterSnapshot, long endTimestamp) {
+    private void purgeRows(DataSource source, ClusterSnapshot clusterSnapshot, long endTimestamp) {
         // Replicas discard the rows before this timestamp in their own time.
         long startTimestamp = clusterSnapshot.outcomeHorizon().purgeTimestamp();
-        try (HistoryHold _ = new HistoryHold(services.holds(), clusterSnapshot.timestamp())) {
+        try (HistoryHold _ = cluster.holdHistory(clusterSnapshot.timestamp())) {
             source.read(ReadSpec.of(TABLE_ID, KeyCondition.ALL), clusterSnapshot.timestamp())
                     .drain(update -> {
                         long timestamp = OutcomeRow.getTimestamp(update.row());

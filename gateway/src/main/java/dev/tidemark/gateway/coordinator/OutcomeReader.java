@@ -34,7 +34,6 @@ final class OutcomeReader {
     /** A summarized outcome, and the row that a look-up makes of it. */
     private static final int LISTED_OUTCOME_BYTES = 384;
 
-    private final Services services;
     private final DataSource source;
     private final List<TransactionId> ids;
     private final long timestamp;
@@ -42,12 +41,12 @@ final class OutcomeReader {
     private final List<UpdateCursor> cursors = new ArrayList<>(1);
 
     /** Starts to read the outcomes of {@code ids}. The session ids among them must be all those of one commit request. */
-    OutcomeReader(Services services, DataSource source, List<TransactionId> ids, long timestamp) {
-        this.services = services;
+    OutcomeReader(OutcomeHorizon horizon, DataSource source, List<TransactionId> ids, long timestamp) {
+
         this.source = source;
         this.ids = ids;
         this.timestamp = timestamp;
-        horizon = services.snapshots().getSnapshot().outcomeHorizon();
+        this.horizon = horizon;
         Map<Integer, Set<Bytes>> keysByTableId = new TreeMap<>();
         BiConsumer<TableDefinition, Bytes> addKey = (table, key) ->
                 keysByTableId.computeIfAbsent(table.id(), _ -> new HashSet<>()).add(key);
@@ -135,7 +134,7 @@ final class OutcomeReader {
                     && request.findPredecessor() instanceof TransactionId previousId) {
                 Outcome predecessor = readIds.contains(previousId)
                         ? outcomes.get(previousId)
-                        : new OutcomeReader(services, source, List.of(previousId), timestamp)
+                        : new OutcomeReader(horizon, source, List.of(previousId), timestamp)
                                 .awaitOutcomesWithoutResults()
                                 .get(previousId);
                 checked.put(id, predecessor == null ? outcome : outcome.asSuccessorOf(predecessor));

@@ -39,9 +39,6 @@ public interface OutcomeStore {
     @Nullable
     Outcome findCommitted(TransactionId.Request id, Cancellation cancellation);
 
-    /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
-    long purgeOutcomes(long timestamp, Cancellation cancellation);
-
     /** Lets permanent ids without an outcome commit, until the next restore. Returns whether they were refused. */
     boolean acceptPermanentIds(Cancellation cancellation);
 

@@ -28,7 +28,7 @@ final class OverlapCheck {
     /** If no older write ends for this long, the statement runs beside them, so that none acts as a lock. */
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final Services services;
+    private final StageClient stages;
     private final ExecutablePlan plan;
     private final StatementContext context;
     private final int tableId;
@@ -51,8 +51,8 @@ final class OverlapCheck {
         }
     }
 
-    OverlapCheck(Services services, ExecutablePlan plan, StatementContext context) {
-        this.services = services;
+    OverlapCheck(StageClient stages, ExecutablePlan plan, StatementContext context) {
+        this.stages = stages;
         this.plan = plan;
         this.context = context;
         tableId = Objects.requireNonNull(plan.getTargetTable()).id();
@@ -62,7 +62,7 @@ final class OverlapCheck {
     boolean addUpdate(TableUpdate update) {
         updates.add(update);
         sizeBytes += update.row().getEncoded().length;
-        return updates.size() >= Math.min(MAX_UPDATE_COUNT, services.limits().maxRowCount())
+        return updates.size() >= Math.min(MAX_UPDATE_COUNT, stages.limits().maxRowCount())
                 || sizeBytes > WriteFootprint.MAX_PART_BYTES;
     }
 
@@ -88,7 +88,7 @@ final class OverlapCheck {
                         .filter(row -> row.getEncoded().length <= WriteFootprint.MAX_PART_BYTES)
                         .toList());
         Set<Long> blockerIds = requestOlderClaims(
-                        services,
+                        stages,
                         new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
                         cancellation)
                 .stream()
@@ -101,12 +101,12 @@ final class OverlapCheck {
     }
 
     /** Blocks until the writes that caused {@code overlap} have ended or are idle, or until none has ended for too long. */
-    static void awaitOlderWrites(Services services, OverlapException overlap, Cancellation cancellation) {
-        Platform platform = services.platform();
+    static void awaitOlderWrites(StageClient stages, OverlapException overlap, Cancellation cancellation) {
+        Platform platform = stages.cluster().platform();
         long progressNanos = platform.getNanos();
         for (long blockerId : new TreeSet<>(overlap.blockerIds)) {
             ReservationId claim = new ReservationId(ReservationId.Kind.CLAIM, blockerId);
-            while (services.sequencer().awaitReservation(claim, overlap.stageId, cancellation)) {
+            while (stages.cluster().sequencer().awaitReservation(claim, overlap.stageId, cancellation)) {
                 if (platform.getNanos() - progressNanos >= MAX_WAIT_NANOS) {
                     return;
                 }
@@ -117,8 +117,9 @@ final class OverlapCheck {
 
     /** A new leader knows no claims, so a lost answer counts as none. */
     private static List<SequencerRequest.ClaimRows> requestOlderClaims(
-            Services services, SequencerRequest.ClaimRows request, Cancellation cancellation) {
-        return services.sequencer().sendOnce(request, cancellation) instanceof SequencerResponse.OlderClaims older
+            StageClient stages, SequencerRequest.ClaimRows request, Cancellation cancellation) {
+        return stages.cluster().sequencer().sendOnce(request, cancellation)
+                        instanceof SequencerResponse.OlderClaims older
                 ? older.claims()
                 : List.of();
     }

@@ -216,7 +216,7 @@ final class PipelineCommit {
         Cancellation original = state.getCancellation();
         if (original.isCancelled() || error.state().isRetryable()) {
             Cancellation limited = new Cancellation();
-            Platform platform = state.getServices().platform();
+            Platform platform = state.getCluster().platform();
             platform.runInBackground(() -> {
                 platform.sleep(TimeUnit.MILLISECONDS.toNanos(REPEAT_TIMEOUT_MILLIS), new Cancellation());
                 limited.cancel(error);

@@ -34,7 +34,7 @@ final class RecordedOutcomes {
     private static final String CONCURRENT_SUBMISSION =
             "a concurrent submission did that, and its results may differ from those that this session has received";
 
-    private final Services services;
+    private final ClusterClient cluster;
     private final TransactionState state;
     private final Workspace workspace;
     private final LiveTransaction live;
@@ -55,7 +55,7 @@ final class RecordedOutcomes {
             Workspace workspace,
             List<Boundary> boundaries,
             @Nullable OutcomeSignature definitionSignature) {
-        services = state.getServices();
+        cluster = state.getCluster();
         this.state = state;
         this.workspace = workspace;
         this.boundaries = boundaries;
@@ -73,12 +73,13 @@ final class RecordedOutcomes {
     OutcomeReader startRead() {
         skipsProbe = !hasStartedRead && areIdsRecent();
         hasStartedRead = true;
-        return new OutcomeReader(services, state.getSource(), skipsProbe ? List.of() : requestIds, live.getTimestamp());
+        return new OutcomeReader(
+                getHorizon(), state.getSource(), skipsProbe ? List.of() : requestIds, live.getTimestamp());
     }
 
     /** Returns whether every outcome of the request ids would likely be in the tail. A wrong guess costs a mismatch. */
     private boolean areIdsRecent() {
-        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot();
+        ClusterSnapshot clusterSnapshot = cluster.snapshots().getSnapshot();
         long minIdTime = Math.max(
                 clusterSnapshot.timestamp() - MAX_UNPROBED_ID_AGE_MICROS,
                 clusterSnapshot.outcomeHorizon().maxEarlyIdTime());
@@ -100,7 +101,7 @@ final class RecordedOutcomes {
             return replayOutcomes(outcomes);
         }
         if (boundaries.getFirst().id() instanceof TransactionId.Request id) {
-            new ClusterOutcomeStore(services).checkMayCommit(id, state.getCancellation());
+            state.getServices().outcomes().checkMayCommit(id, state.getCancellation());
         }
         return null;
     }
@@ -111,8 +112,8 @@ final class RecordedOutcomes {
         if (requestIds.isEmpty()) {
             return null;
         }
-        ClusterSnapshot latest = services.snapshots().refreshSnapshot(state.getCancellation());
-        return replayIfRecorded(new OutcomeReader(services, state.getSource(), requestIds, latest.timestamp()));
+        ClusterSnapshot latest = cluster.snapshots().refreshSnapshot(state.getCancellation());
+        return replayIfRecorded(new OutcomeReader(getHorizon(), state.getSource(), requestIds, latest.timestamp()));
     }
 
     /** Returns the boundaries for a commit request, with a signature for each request id that can commit in it. */
@@ -147,12 +148,12 @@ final class RecordedOutcomes {
         List<TransactionId> ids = boundaries.stream().map(Boundary::id).toList();
         Map<TransactionId, Outcome> outcomes;
         try {
-            long timestamp = services.sequencer()
+            long timestamp = cluster.sequencer()
                     .sendRequest(new SequencerRequest.Barrier(ids), state.getCancellation())
                     .timestamp();
-            outcomes = new OutcomeReader(services, state.getSource(), ids, timestamp).awaitOutcomes();
+            outcomes = new OutcomeReader(getHorizon(), state.getSource(), ids, timestamp).awaitOutcomes();
             if (outcomes.size() < ids.size()
-                    && services.snapshots()
+                    && cluster.snapshots()
                                     .refreshSnapshot(state.getCancellation())
                                     .outcomeHorizon()
                                     .getRetainedSince(ids.getFirst())
@@ -317,6 +318,6 @@ final class RecordedOutcomes {
     }
 
     private OutcomeHorizon getHorizon() {
-        return services.snapshots().getSnapshot().outcomeHorizon();
+        return cluster.snapshots().getSnapshot().outcomeHorizon();
     }
 }

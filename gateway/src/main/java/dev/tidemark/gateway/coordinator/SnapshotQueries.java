@@ -24,7 +24,7 @@ final class SnapshotQueries {
     }
 
     UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
-        return ReplanningCursor.open(state.getServices().snapshots(), statement, cancellation, _ -> {
+        return ReplanningCursor.open(state.getCluster().snapshots(), statement, cancellation, _ -> {
             snapshot.throwIfFailed();
             state.setCancellation(cancellation);
             return openQuery(statement);

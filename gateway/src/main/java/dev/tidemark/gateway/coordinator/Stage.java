@@ -71,7 +71,8 @@ final class Stage {
     private static final int UNVALIDATED_KEY_BYTES = 64;
     private static final int RESERVATION_STEP_BYTES = 1 << 16;
 
-    private final Services services;
+    private final StageClient stages;
+    private final ClusterClient cluster;
     private final MemoryContext memory;
     private final SequencerClient sequencer;
     private final Supplier<Cancellation> cancellation;
@@ -114,15 +115,16 @@ final class Stage {
             long sendNanos) {}
 
     /** {@code id} is that of an open stage without chunks. */
-    Stage(Services services, long id, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
+    Stage(StageClient stages, long id, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
         this.id = id;
-        this.services = services;
+        this.stages = stages;
+        cluster = stages.cluster();
         memory = parentMemory.createChild();
-        sequencer = services.sequencer();
+        sequencer = cluster.sequencer();
         this.cancellation = cancellation;
-        nextSendNanos = services.platform().getNanos();
-        partitionCount = services.snapshots().getSnapshot().topology().getPartitionCount();
-        chunkBytes = services.limits().chunkBytes();
+        nextSendNanos = cluster.platform().getNanos();
+        partitionCount = cluster.snapshots().getSnapshot().topology().getPartitionCount();
+        chunkBytes = stages.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
     }
 
@@ -215,7 +217,7 @@ final class Stage {
 
     private StagePreparation startPreparation(boolean includesPartialBatches) {
         return new StagePreparation(
-                services, new WorkerProtocol.PrepareStage(id, chunkTimestamp, null, includesPartialBatches));
+                stages.workers(), new WorkerProtocol.PrepareStage(id, chunkTimestamp, null, includesPartialBatches));
     }
 
     private void sendReferences() {
@@ -224,7 +226,7 @@ final class Stage {
         }
         // Only the replicas of its partition spend time on a reference, so the permitted rate grows with the number of
         // workers.
-        Topology topology = services.snapshots().getSnapshot().topology();
+        Topology topology = cluster.snapshots().getSnapshot().topology();
         waitForThrottle(sumReferencedBytes(unsentReferences)
                 * topology.replicas().getFirst().size()
                 / Math.max(1, topology.listNodes(Topology.Role.WORKER).size()));
@@ -362,7 +364,7 @@ final class Stage {
                 request,
                 sequencer.startCall(request),
                 byteCount,
-                services.platform().getNanos()));
+                cluster.platform().getNanos()));
         chunkCount = request.sequence() + 1;
         unpreparedBytes += byteCount;
         pendingBytes += byteCount;
@@ -378,12 +380,12 @@ final class Stage {
 
     /** Waits until the earlier chunks have taken their time, and then accounts for {@code byteCount} further bytes. */
     private void waitForThrottle(long byteCount) {
-        long nowNanos = services.platform().getNanos();
+        long nowNanos = cluster.platform().getNanos();
         if (nextSendNanos - nowNanos > 0) {
-            services.platform().sleep(nextSendNanos - nowNanos, cancellation.get());
+            cluster.platform().sleep(nextSendNanos - nowNanos, cancellation.get());
         }
         nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_THROTTLE_CREDIT_NANOS)
-                + services.throttle().getSendNanos(byteCount, nowNanos);
+                + stages.throttle().getSendNanos(byteCount, nowNanos);
     }
 
     /** A refusal for lack of disk space may be old, so the chunk is then sent once more. */
@@ -404,7 +406,7 @@ final class Stage {
             PendingChunk chunk = pendingChunks.element();
             chunkTimestamp = Math.max(chunkTimestamp, finishChunk(chunk).timestamp());
             pendingBytes -= pendingChunks.remove().sizeBytes();
-            minLatencyNanos = Math.min(minLatencyNanos, services.platform().getNanos() - chunk.sendNanos());
+            minLatencyNanos = Math.min(minLatencyNanos, cluster.platform().getNanos() - chunk.sendNanos());
         }
     }
 }

@@ -17,12 +17,12 @@ final class StagePreparation {
     private final List<CompletableFuture<?>> calls;
 
     /** Sends {@code request}. */
-    StagePreparation(Services services, WorkerProtocol.PrepareStage request) {
-        calls = services.snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
-                .<CompletableFuture<?>>map(worker -> services.chooser()
+    StagePreparation(WorkerClient workers, WorkerProtocol.PrepareStage request) {
+        calls = workers.cluster().snapshots().getSnapshot().topology().listNodes(Topology.Role.WORKER).stream()
+                .<CompletableFuture<?>>map(worker -> workers.chooser()
                         .skipIfSuspected(
                                 worker.id(),
-                                services.transport()
+                                workers.transport()
                                         .call(worker.address(), WorkerProtocol.PREPARE_STAGE, request, TIMEOUT_MILLIS)))
                 .toList();
     }

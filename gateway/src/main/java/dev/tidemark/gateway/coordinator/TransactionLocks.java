@@ -31,7 +31,7 @@ final class TransactionLocks {
     /** A confirmed lock, and its key among the reads of the transaction. */
     private static final int LOCK_HEAP_BYTES = 192;
 
-    private final Services services;
+    private final ClusterClient cluster;
     private final TransactionState state;
     private final long ownerId;
     private final Set<RowLock> confirmedLocks = new LinkedHashSet<>();
@@ -40,10 +40,10 @@ final class TransactionLocks {
     private long firstGrantTimestamp;
     private boolean hasLease;
 
-    TransactionLocks(Services services, TransactionState state) {
-        this.services = services;
+    TransactionLocks(TransactionState state) {
+        cluster = state.getCluster();
         this.state = state;
-        ownerId = services.platform().generateRandom();
+        ownerId = cluster.platform().generateRandom();
     }
 
     /** The parameters of one {@link LockRequest.Acquire}. {@code timeoutMillis} is 0 for a wait without a limit. */
@@ -63,13 +63,13 @@ final class TransactionLocks {
     SequencerResponse.LocksGranted acquireLocks(Batch batch, List<RowLock> releasedLocks) {
         if (!hasLease) {
             hasLease = true;
-            services.lockLeases().addOwner(ownerId);
+            state.getServices().lockLeases().addOwner(ownerId);
         }
         List<RowLock> addedLocks = batch.candidates().stream()
                 .flatMap(candidate -> candidate.listLocks(batch.targets()).stream())
                 .filter(lock -> !confirmedLocks.contains(lock) && tentativeLocks.add(lock))
                 .toList();
-        long startNanos = services.platform().getNanos();
+        long startNanos = cluster.platform().getNanos();
         RetryPolicy retries = null;
         for (boolean isFirstCall = true; ; isFirstCall = false) {
             switch (sendAcquisition(batch, releasedLocks, computeWaitMicros(batch, startNanos))) {
@@ -93,7 +93,7 @@ final class TransactionLocks {
                 }
                 case SequencerResponse.Refused(SqlError error) -> throw error.toException();
                 default -> {
-                    retries = retries != null ? retries : new RetryPolicy(services.platform(), state.getCancellation());
+                    retries = retries != null ? retries : new RetryPolicy(cluster.platform(), state.getCancellation());
                     retries.waitBeforeRetry("the log leader does not answer a request for row locks");
                 }
             }
@@ -119,7 +119,7 @@ final class TransactionLocks {
         List<RowLock> releasedLocks = listTentativeLocksExcept(retainedLocks);
         if (!releasedLocks.isEmpty()) {
             releasedLocks.forEach(tentativeLocks::remove);
-            services.sequencer()
+            cluster.sequencer()
                     .trySend(new LockRequest.Release(ownerId, ++requestCount, releasedLocks), RELEASE_TIMEOUT_MILLIS);
         }
     }
@@ -142,15 +142,14 @@ final class TransactionLocks {
     void endLease() {
         if (hasLease) {
             recordEndOfLease();
-            services.sequencer()
-                    .trySend(new LockRequest.Release(ownerId, ++requestCount, null), RELEASE_TIMEOUT_MILLIS);
+            cluster.sequencer().trySend(new LockRequest.Release(ownerId, ++requestCount, null), RELEASE_TIMEOUT_MILLIS);
         }
     }
 
     /** Notes that the sequencer has ordered a commit request, which releases all locks. */
     void recordEndOfLease() {
         if (hasLease) {
-            services.lockLeases().removeOwner(ownerId);
+            state.getServices().lockLeases().removeOwner(ownerId);
         }
         hasLease = false;
         firstGrantTimestamp = 0;
@@ -171,7 +170,7 @@ final class TransactionLocks {
     }
 
     private long computeWaitMicros(Batch batch, long startNanos) {
-        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(services.platform().getNanos() - startNanos);
+        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(cluster.platform().getNanos() - startNanos);
         return batch.timeoutMillis() == 0
                 ? MAX_WAIT_MICROS
                 : Math.clamp(TimeUnit.MILLISECONDS.toMicros(batch.timeoutMillis()) - elapsedMicros, 0, MAX_WAIT_MICROS);
@@ -192,7 +191,7 @@ final class TransactionLocks {
         SequencerResponse[] response = {new SequencerResponse.Indeterminate()};
         Runnable call = () -> {
             try {
-                response[0] = state.getCancellation().await(services.sequencer().startCall(request));
+                response[0] = state.getCancellation().await(cluster.sequencer().startCall(request));
             } catch (TransportException _) {
                 // The caller repeats the request.
             }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The snapshot, memory, locks and progress of one {@link ClusterExecution}. Its own thread changes it, and any thread may read its progress. */
 final class TransactionState implements AutoCloseable {
-    private final Services services;
+    private final TransactionServices services;
     private final TransactionOptions options;
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
@@ -40,19 +40,24 @@ final class TransactionState implements AutoCloseable {
     private volatile Progress.Phase phase = Progress.Phase.IDLE;
     private volatile @Nullable Stage stage;
 
-    TransactionState(Services services, TransactionOptions options) {
+    TransactionState(TransactionServices services, TransactionOptions options) {
         this.services = services;
         this.options = options;
-        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot();
+        ClusterSnapshot clusterSnapshot = getCluster().snapshots().getSnapshot();
         arrivalTimestamp = clusterSnapshot.timestamp();
         catalog = clusterSnapshot.catalog();
         limits = services.resources().openLimits(() -> cancellation);
 
-        source = services.openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
+        source = services.workers()
+                .openSource(() -> cancellation, () -> catalog, options.replicaIndex(), limits.memory());
     }
 
-    Services getServices() {
+    TransactionServices getServices() {
         return services;
+    }
+
+    ClusterClient getCluster() {
+        return services.cluster();
     }
 
     TransactionOptions getOptions() {
@@ -71,12 +76,12 @@ final class TransactionState implements AutoCloseable {
 
     /** Returns the latest state of the cluster that the gateway knows of. */
     ClusterSnapshot getLatestSnapshot() {
-        return services.snapshots().getSnapshot();
+        return getCluster().snapshots().getSnapshot();
     }
 
     /** Returns a state of the cluster that includes everything committed before the call. */
     ClusterSnapshot refreshSnapshot() {
-        return services.snapshots().refreshSnapshot(cancellation);
+        return getCluster().snapshots().refreshSnapshot(cancellation);
     }
 
     /** Returns the snapshot's timestamp with the latest known catalog, and takes the snapshot first if necessary. */
@@ -91,7 +96,7 @@ final class TransactionState implements AutoCloseable {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "AS OF timestamp " + timestamp + " is later than the last commit timestamp " + latest.timestamp());
         }
-        snapshot = new HistoryHold(services.holds(), timestamp);
+        snapshot = getCluster().holdHistory(timestamp);
         return latest.withTimestamp(timestamp);
     }
 
@@ -128,7 +133,7 @@ final class TransactionState implements AutoCloseable {
 
     TransactionLocks getLocks() {
         if (locks == null) {
-            locks = new TransactionLocks(services, this);
+            locks = new TransactionLocks(this);
         }
         return locks;
     }
@@ -153,7 +158,7 @@ final class TransactionState implements AutoCloseable {
                 statement.context(),
                 current,
                 options.systemRelations(),
-                sequenceId -> services.sequences().allocateBlock(sequenceId, 1, current),
+                sequenceId -> getCluster().sequences().allocateBlock(sequenceId, 1, current),
                 limits);
         return QueryCursor.open(plan, environment, statement.selectReadTimestamp(getReadTimestamp()), query);
     }

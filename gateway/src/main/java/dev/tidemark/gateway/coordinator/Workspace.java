@@ -12,8 +12,6 @@ import dev.tidemark.commit.change.StageableScan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -57,7 +55,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private static final Set<SqlState> UNVALIDATED_STATES =
             Set.of(SqlState.QUERY_CANCELED, SqlState.DISK_FULL, SqlState.OUT_OF_MEMORY);
 
-    private final Services services;
+    private final StageClient stages;
     private final TransactionState state;
 
     /** Only this class adds or removes steps, so each has the statement at its index in {@link #live}. */
@@ -90,12 +88,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** Starts at {@code clusterSnapshot}. {@code steps} must be empty. */
     Workspace(TransactionState state, StepList steps, ClusterSnapshot clusterSnapshot, boolean mustStaySmall) {
-        services = state.getServices();
+        stages = state.getServices().stages();
         this.steps = steps;
         this.state = state;
         limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
         state.setCatalog(clusterSnapshot.catalog());
-        hold = new HistoryHold(services.holds(), clusterSnapshot.timestamp());
+        hold = state.getCluster().holdHistory(clusterSnapshot.timestamp());
         live = new LiveTransaction(
                 this, clusterSnapshot.catalog(), clusterSnapshot.timestamp(), new WorkingSet(), mustStaySmall);
     }
@@ -126,7 +124,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     private Stage openStageWithoutUpdates() {
         Stage current = stage;
         if (current == null) {
-            current = adoptStage(services.sequencer().openStage(services.instanceId(), getCancellation()));
+            current = adoptStage(stages.openStage(getCancellation()));
         }
         return current;
     }
@@ -140,12 +138,12 @@ final class Workspace implements TransactionHost, AutoCloseable {
     void awaitOlderWrites(OverlapCheck.OverlapException overlap) {
         adoptStage(overlap.getStageId());
         state.setPhase(Progress.Phase.CATCHING_UP);
-        OverlapCheck.awaitOlderWrites(services, overlap, getCancellation());
-        moveTo(services.snapshots().refreshSnapshot(getCancellation()));
+        OverlapCheck.awaitOlderWrites(stages, overlap, getCancellation());
+        moveTo(state.refreshSnapshot());
     }
 
     private Stage adoptStage(long stageId) {
-        Stage current = new Stage(services, stageId, state::getCancellation, limits.memory());
+        Stage current = new Stage(stages, stageId, state::getCancellation, limits.memory());
         stage = current;
         state.setStage(current);
         return current;
@@ -256,7 +254,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     /** Closes this workspace, and returns one with only a rollback, in which any change to the reads or the plans of this one is a conflict. It does not wait. */
     Workspace closeAndReplace() {
-        ClusterSnapshot latest = services.snapshots().getSnapshot();
+        ClusterSnapshot latest = state.getLatestSnapshot();
         Workspace replacement = new Workspace(
                 state,
                 steps,
@@ -386,7 +384,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
 
     @Override
     public RequestLimits getLimits() {
-        return services.limits();
+        return stages.limits();
     }
 
     @Override
@@ -417,7 +415,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
         LiveStatement statement = live.getStatements().getFirst();
         OverlapCheck check = overlapCheck != null
                 ? overlapCheck
-                : new OverlapCheck(services, Objects.requireNonNull(statement.getPlan()), statement.getContext());
+                : new OverlapCheck(stages, Objects.requireNonNull(statement.getPlan()), statement.getContext());
         overlapCheck = check;
         if (queuedUpdates.stream().skip(check.getUpdateCount()).anyMatch(check::addUpdate)) {
             Stage opened = openStageWithoutUpdates();
@@ -469,7 +467,7 @@ final class Workspace implements TransactionHost, AutoCloseable {
     @Override
     public long allocateSequenceValue(int sequenceId, long expectedCount) {
         if (sequenceBlocks == null) {
-            sequenceBlocks = new SequenceBlocks(services.sequences(), live);
+            sequenceBlocks = new SequenceBlocks(state.getCluster().sequences(), live);
         }
         return sequenceBlocks.allocateValue(sequenceId, expectedCount, getCancellation());
     }
@@ -484,25 +482,8 @@ final class Workspace implements TransactionHost, AutoCloseable {
         live.close();
         hold.close();
         limits.memory().close();
-        Stage current = stage;
-        if (current == null) {
-            return;
-        }
-        services.sequencer().releaseStage(current.getId());
-        if (!stageCommitted) {
-            services.platform().runInBackground(() -> dropStage(current.getId()));
-        }
-    }
-
-    /** Repeats the drop until the log has it or this gateway shuts down. The cluster drops the stages of dead gateways. */
-    private void dropStage(long stageId) {
-        SequencerRequest request = new SequencerRequest.Propose(new ControlRecord.StageDropped(stageId));
-        try {
-            services.sequencer().sendRequest(request, services.shutdown());
-        } catch (SqlException e) {
-            if (!services.shutdown().isCancelled()) {
-                services.platform().runInBackground(() -> dropStage(stageId));
-            }
+        if (stage instanceof Stage current) {
+            stages.closeStage(current.getId(), stageCommitted);
         }
     }
 

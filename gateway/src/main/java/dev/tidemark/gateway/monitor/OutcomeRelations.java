@@ -8,6 +8,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.coordinator.OutcomeStore;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
@@ -19,10 +20,12 @@ final class OutcomeRelations {
     private static final String OUTCOME_COLUMNS =
             "status text, commit_timestamp int8, row_count int8, retained_since int8";
 
+    private final Coordinator coordinator;
     private final OutcomeStore outcomes;
 
-    OutcomeRelations(OutcomeStore outcomes) {
-        this.outcomes = outcomes;
+    OutcomeRelations(Coordinator coordinator) {
+        this.coordinator = coordinator;
+        outcomes = coordinator.getOutcomes();
     }
 
     void defineRelations(SystemRelations relations) {
@@ -94,7 +97,7 @@ final class OutcomeRelations {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "the argument of tidemark.purge_outcomes must be a time in the past");
         }
-        return List.of(Row.of(outcomes.purgeOutcomes(time, request.getCancellation())));
+        return List.of(Row.of(coordinator.purgeOutcomes(time, request.getCancellation())));
     }
 
     private static String getId(SystemRelations.Request request) {

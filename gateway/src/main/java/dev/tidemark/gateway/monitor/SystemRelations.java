@@ -66,7 +66,7 @@ public final class SystemRelations {
     public static SystemRelations create(
             Coordinator coordinator, SessionDirectory directory, LeaderClient leader, UserDirectory users) {
         SystemRelations relations = new SystemRelations();
-        new OutcomeRelations(coordinator.getOutcomes()).defineRelations(relations);
+        new OutcomeRelations(coordinator).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
         for (CatalogTable table : PgCatalog.createTables(

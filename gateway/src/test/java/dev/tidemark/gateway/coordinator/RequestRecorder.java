@@ -61,8 +61,14 @@ final class RequestRecorder implements Transport, LeaderCaller {
     };
 
     private final FreightStore store = new FreightStore(PARTITION_COUNT);
-    private final Services services =
-            Services.create(1, Platform.SYSTEM, RequestLimits.DEFAULT, QueryResources.createStandalone(), this, this);
+    private final QueryResources resources = QueryResources.createStandalone();
+    private final TransactionServices services = TransactionServices.create(
+            1,
+            RequestLimits.DEFAULT,
+            resources,
+            ClusterClient.create(Platform.SYSTEM, this),
+            this,
+            ReadCaches.create(resources.memory(), Platform.SYSTEM));
     private final ClusterState initialState = createState();
     private final Sequencer sequencer = createSequencer(SequencerMetrics.register(new SimpleMeterRegistry()));
     private final List<List<byte[]>> requestsByMillisecond = new ArrayList<>();
@@ -77,7 +83,7 @@ final class RequestRecorder implements Transport, LeaderCaller {
         for (long millis = 0; millis < durationMillis; millis++) {
             timestampsByMillisecond.add(sequencer.getLastTimestamp());
             requestsByMillisecond.add(new ArrayList<>());
-            services.snapshots().refreshSnapshot(new Cancellation());
+            services.cluster().snapshots().refreshSnapshot(new Cancellation());
             List<FreightMix.Kind> arrivals = new ArrayList<>();
             for (FreightMix.Kind kind : kinds) {
                 long count = (millis + 1) * kind.ratePerSecond / 1000 - millis * kind.ratePerSecond / 1000;
@@ -145,7 +151,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
 
     private void commitSteps(List<PipelineStep> steps) {
         TransactionState state = new TransactionState(services, OPTIONS);
-        ClusterSnapshot clusterSnapshot = services.snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
+        ClusterSnapshot clusterSnapshot =
+                services.cluster().snapshots().getSnapshot().withTimestamp(getLaggingTimestamp());
         List<CommitRequest.Boundary> boundaries = new ArrayList<>();
         try (Workspace workspace = new Workspace(state, new StepList(), clusterSnapshot, false)) {
             for (PipelineStep step : steps) {

@@ -209,7 +209,7 @@ class SavepointSimulationTest {
     private static void enableThrottle(ScriptedSession session) {
         long nowNanos = session.platform.getNanos();
         for (int index = 0; index < 100; index++) {
-            session.services.throttle().recordSmallCommit(nowNanos - TimeUnit.SECONDS.toNanos(1), nowNanos);
+            session.services.stages().throttle().recordSmallCommit(nowNanos - TimeUnit.SECONDS.toNanos(1), nowNanos);
         }
     }
 

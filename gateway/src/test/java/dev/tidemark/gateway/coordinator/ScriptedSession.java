@@ -7,7 +7,6 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.view.SimulatedMaintainer;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
@@ -31,7 +30,7 @@ final class ScriptedSession {
 
     final SimulatedPlatform platform;
     final SimulatedCluster cluster;
-    final Services services;
+    final TransactionServices services;
 
     private final ClusterCoordinator coordinator;
     private final SimulatedClient administrator;
@@ -46,7 +45,7 @@ final class ScriptedSession {
         platform = new SimulatedPlatform(seed);
         cluster = new SimulatedCluster(platform, 1 << 20);
         transactionCount = new AtomicLong();
-        services = Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster);
+        services = new SimulatedGateway(platform, cluster, limits, Map.of()).createServices();
         coordinator = new ClusterCoordinator(services);
         administrator = new SimulatedClient("administrator", platform, cluster, limits, new SimulatedHistory());
     }

@@ -11,7 +11,7 @@ final class SimulatedGateway {
     private final SimulatedCluster cluster;
     private final RequestLimits limits;
     private final Map<String, ExecutablePlan> plans;
-    private Services shared;
+    private final ReadCaches caches;
 
     SimulatedGateway(
             SimulatedPlatform platform,
@@ -22,6 +22,7 @@ final class SimulatedGateway {
         this.cluster = cluster;
         this.limits = limits;
         this.plans = plans;
+        caches = ReadCaches.create(QueryResources.createStandalone().memory(), platform);
     }
 
     Map<String, ExecutablePlan> getPlans() {
@@ -29,34 +30,16 @@ final class SimulatedGateway {
     }
 
     long getCacheHitCount() {
-        return shared.results().getHitCount();
+        return caches.results().getHitCount();
     }
 
     /** Each actor needs its own, because a refresh of a shared snapshot would block outside of the simulation. */
     ClusterCoordinator createCoordinator() {
-        Services own = Services.create(0, platform, limits, QueryResources.createStandalone(), cluster, cluster);
-        shared = shared == null ? own : shared;
-        return new ClusterCoordinator(new Services(
-                own.instanceId(),
-                own.platform(),
-                own.limits(),
-                own.resources(),
-                own.transport(),
-                own.leader(),
-                own.snapshots(),
-                own.snapshotDelay(),
-                own.throttle(),
-                own.sequencer(),
-                own.lockLeases(),
-                own.chooser(),
-                shared.sequences(),
-                own.sentPlans(),
-                shared.recentChanges(),
-                own.cheapPlans(),
-                shared.results(),
-                shared.copies(),
-                shared.queries(),
-                own.holds(),
-                own.shutdown()));
+        return new ClusterCoordinator(createServices());
+    }
+
+    TransactionServices createServices() {
+        return TransactionServices.create(
+                0, limits, QueryResources.createStandalone(), ClusterClient.create(platform, cluster), cluster, caches);
     }
 }

@@ -1,0 +1,26 @@
+package dev.tidemark.gateway.coordinator;
+
+import dev.tidemark.core.memory.MemoryPool;
+
+/** The changes and results that the readers of one gateway share. Any thread may use it. */
+record ReadCaches(RecentChanges recentChanges, ResultCache results, SharedCopies copies, SharedQueries queries) {
+    static ReadCaches create(MemoryPool memory, Platform platform) {
+        RecentChanges recentChanges = new RecentChanges(memory);
+        return new ReadCaches(
+                recentChanges,
+                new ResultCache(memory, recentChanges),
+                new SharedCopies(memory, platform),
+                new SharedQueries(platform));
+    }
+
+    long getHitCount() {
+        return results.getHitCount() + copies.getHitCount();
+    }
+
+    /** Frees the state of the readers that have stopped before {@code timestamp}. */
+    void discardIdleEntries(long timestamp) {
+        recentChanges.discardIdleWindows(timestamp);
+        copies.discardIdleCopies(timestamp);
+        queries.discardQueries(timestamp);
+    }
+}
