@@ -96,7 +96,7 @@ final class IndexedChanges {
     }
 
     private boolean isOverLimit() {
-        return memory.getUsedBytes() > MAX_SCARCE_INDEX_BYTES && memory.isScarce();
+        return memory.getUsedBytes() > MAX_SCARCE_INDEX_BYTES && memory.isUnderPressure();
     }
 
     /** Returns, once each, at least the changes whose old or new row satisfies {@code condition}. */

@@ -200,7 +200,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Returns whether {@link #tryEvaluateQuery} can succeed for a query that reads few rows. */
     public boolean mayCarryQuery() {
-        return !hasDeferredProbes && source.hasRoomForQuery();
+        return !hasDeferredProbes && source.hasCapacityForQuery();
     }
 
     /** Returns the rows that {@code opener} computes from what the statement at {@code index} sees, and validates them at the commit. */

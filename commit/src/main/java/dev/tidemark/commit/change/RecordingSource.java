@@ -117,8 +117,8 @@ final class RecordingSource implements DataSource {
         }
     }
 
-    boolean hasRoomForQuery() {
-        return queryBudget.hasRoomFor(2, 0) && budget.hasRoomFor(1, 0);
+    boolean hasCapacityForQuery() {
+        return queryBudget.hasCapacityFor(2, 0) && budget.hasCapacityFor(1, 0);
     }
 
     /**
@@ -399,8 +399,8 @@ final class RecordingSource implements DataSource {
                 batch.forEach(update -> fetchedBytes += update.row().getEncoded().length);
             }
             int rowCount = Math.max(rows.size(), WorkingSet.getKeys(spec).size());
-            if (!budget.hasRoomFor(rowCount, fetchedBytes)
-                    || (inQuery && !queryBudget.hasRoomFor(rowCount, fetchedBytes))) {
+            if (!budget.hasCapacityFor(rowCount, fetchedBytes)
+                    || (inQuery && !queryBudget.hasCapacityFor(rowCount, fetchedBytes))) {
                 stopCarrying();
                 if ((mustStaySmall || inQuery) && isDependency) {
                     throw new TooLargeException();

@@ -37,11 +37,11 @@ final class SizeBudget {
         bytes += addedBytes;
     }
 
-    boolean hasRoomFor(long addedRowCount, long addedBytes) {
+    boolean hasCapacityFor(long addedRowCount, long addedBytes) {
         return rowCount + addedRowCount <= maxRowCount && bytes + addedBytes <= maxBytes;
     }
 
     boolean isExceeded() {
-        return !hasRoomFor(0, 0);
+        return !hasCapacityFor(0, 0);
     }
 }

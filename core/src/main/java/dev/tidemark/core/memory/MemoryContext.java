@@ -140,11 +140,11 @@ public final class MemoryContext implements AutoCloseable {
     }
 
     /** Returns whether {@code byteCount} more bytes need no wait. Work that can do without them should not take them otherwise. */
-    public boolean hasRoomFor(long byteCount) {
-        return client == null || client.hasRoomFor(getPoolRoot().getUsedBytes(), byteCount);
+    public boolean hasCapacityFor(long byteCount) {
+        return client == null || client.hasCapacityFor(getPoolRoot().getUsedBytes(), byteCount);
     }
 
-    /** As {@link #hasRoomFor}, for bytes that the work would keep while its client is idle. */
+    /** As {@link #hasCapacityFor}, for bytes that the work would keep while its client is idle. */
     public boolean mayRetain(long byteCount) {
         return client == null || client.mayRetain(getPoolRoot().getUsedBytes(), byteCount);
     }
@@ -201,9 +201,9 @@ public final class MemoryContext implements AutoCloseable {
     }
 
     /** Ends the position in the queue and the claims of the work so far, in a root context that outlives it. Only its own thread may call it. */
-    public void releaseClaims() {
+    public void resetPriority() {
         if (client != null) {
-            client.releaseClaims(getUsedBytes());
+            client.resetPriority(getUsedBytes());
         }
     }
 
@@ -215,8 +215,8 @@ public final class MemoryContext implements AutoCloseable {
     }
 
     /** Returns whether the pool is so full that operators should spill what they can. */
-    public boolean isScarce() {
-        return client != null && client.isScarce();
+    public boolean isUnderPressure() {
+        return client != null && client.isUnderPressure();
     }
 
     @Override
@@ -227,7 +227,7 @@ public final class MemoryContext implements AutoCloseable {
                 propagateChange(client, previousBytes, 0);
             }
             if (parent == null) {
-                releaseClaims();
+                resetPriority();
             }
         }
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Up to {@link #GUARANTEED_BYTES} it is never delayed or refused. Admission bounds the number of such contexts.
  *   <li>Up to {@link #SMALL_BYTES} it can use the last eighth of the pool, which larger contexts cannot.
- *   <li>A larger one waits, oldest first, while the pool is {@linkplain MemoryContext#isScarce scarce}. One context at a time
+ *   <li>A larger one waits, oldest first, while the pool is {@linkplain MemoryContext#isUnderPressure scarce}. One context at a time
  *       has <em>priority</em> and keeps growing, so waiters that hold memory cannot deadlock. A few pass through the {@link BypassQueue}.
  * </ul>
  *
@@ -155,7 +155,7 @@ public final class MemoryPool {
     }
 
     /** Returns the usage above which large contexts wait. */
-    private long getScarceBytes() {
+    private long getPressureThresholdBytes() {
         return Math.min(overloadBytes, capacityBytes / 2 + guaranteedBytes.get() + smallBytes.get());
     }
 
@@ -291,25 +291,25 @@ public final class MemoryPool {
                 addToSizeClass(previous, -1);
                 addToSizeClass(current, 1);
                 long totalBytes = usedBytes.addAndGet(current - previous);
-                if (current < previous && waiterCount.get() > 0 && totalBytes <= getScarceBytes()) {
+                if (current < previous && waiterCount.get() > 0 && totalBytes <= getPressureThresholdBytes()) {
                     wakeFirstWaiter();
                 }
             }
         }
 
-        boolean isScarce() {
-            return usedBytes.get() > getScarceBytes();
+        boolean isUnderPressure() {
+            return usedBytes.get() > getPressureThresholdBytes();
         }
 
-        boolean hasRoomFor(long heldBytes, long byteCount) {
+        boolean hasCapacityFor(long heldBytes, long byteCount) {
             return isSmallWithRoom(heldBytes, byteCount)
-                    || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : getScarceBytes());
+                    || usedBytes.get() + byteCount <= (hasPriority() ? overloadBytes : getPressureThresholdBytes());
         }
 
         boolean mayRetain(long heldBytes, long byteCount) {
-            boolean hasRoom = hasRoomFor(heldBytes, byteCount)
+            boolean hasRoom = hasCapacityFor(heldBytes, byteCount)
                     || usedBytes.get() + byteCount
-                            <= Math.min(largeLimitBytes, getScarceBytes() + getReclaimableBytes());
+                            <= Math.min(largeLimitBytes, getPressureThresholdBytes() + getReclaimableBytes());
             return isSmallWithRoom(heldBytes, byteCount) || (hasRoom && getOtherIdleBytes() <= getMaxIdleBytes());
         }
 
@@ -385,8 +385,8 @@ public final class MemoryPool {
             ownStalledBytes = byteCount;
         }
 
-        /** Makes the next work a newcomer, and reduces the claim to idle memory to {@code heldBytes}. */
-        void releaseClaims(long heldBytes) {
+        /** Gives the next work the priority of a first request, and reduces the claim to idle memory to {@code heldBytes}. */
+        void resetPriority(long heldBytes) {
             if (retainedBytes != 0) {
                 setRetainedBytes(Math.min(retainedBytes, roundToGranule(heldBytes)));
             }
@@ -442,7 +442,7 @@ public final class MemoryPool {
                 return;
             }
             boolean grows = requiredBytes > grantedBytes;
-            long limitBytes = !grows ? getGrowthLimitBytes() : waiterCount.get() == 0 ? getScarceBytes() : 0;
+            long limitBytes = !grows ? getGrowthLimitBytes() : waiterCount.get() == 0 ? getPressureThresholdBytes() : 0;
             if (!tryGrant(context, pendingBytes, limitBytes)
                     && !(bypass.allowGrowth(this, requiredBytes) && tryGrant(context, pendingBytes, capacityBytes))
                     && !(renewPriority() && tryGrant(context, pendingBytes, getGrowthLimitBytes()))) {
@@ -467,7 +467,7 @@ public final class MemoryPool {
         }
 
         private void waitInQueue(MemoryContext context, long heldBytes, long pendingBytes) {
-            boolean isNewcomer = age == 0 && grantedBytes == 0;
+            boolean isFirstRequest = age == 0 && grantedBytes == 0;
             long id = sequence.incrementAndGet();
             if (age == 0) {
                 firstWaitNanos = System.nanoTime();
@@ -483,7 +483,7 @@ public final class MemoryPool {
                 bypass.addWaiter(waiter);
             }
             try (MemoryContext.Suspension _ = sessionMemory.suspendInQueue()) {
-                awaitGrant(waiter, context, isNewcomer && isQueueFull);
+                awaitGrant(waiter, context, isFirstRequest && isQueueFull);
                 lastGrantNanos = System.nanoTime();
             } finally {
                 waiters.remove(waiter);
@@ -506,8 +506,8 @@ public final class MemoryPool {
                     return;
                 }
                 // What waiters hold is released only if they run, so it must not keep them all waiting.
-                long sharedLimitBytes =
-                        Math.min(getScarceBytes() + waitingBytes.get(), getGrowthLimitBytes() - capacityBytes / 16);
+                long sharedLimitBytes = Math.min(
+                        getPressureThresholdBytes() + waitingBytes.get(), getGrowthLimitBytes() - capacityBytes / 16);
                 if (isFirst && tryGrant(context, waiter.pendingBytes, sharedLimitBytes)) {
                     return;
                 }

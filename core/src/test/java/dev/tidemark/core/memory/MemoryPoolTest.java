@@ -58,7 +58,7 @@ class MemoryPoolTest {
     }
 
     @Test
-    void idleWorkLeavesRoomForRunningWork() {
+    void idleWorkLeavesCapacityForRunningWork() {
         MemoryContext first = openContext(0);
         first.addBytes(40 * MEBIBYTE);
         first.checkRetention();

@@ -144,7 +144,7 @@ public final class Execution implements AutoCloseable {
     /** Returns whether the operator that has this execution as its memory account should move its state to disk. */
     boolean shouldSpill() {
         return reservedBytes > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
-                && (getBytesUntilSpill() < 0 || limits.memory().isScarce());
+                && (getBytesUntilSpill() < 0 || limits.memory().isUnderPressure());
     }
 
     /** Returns how much more the operator may hold unless memory is scarce. */
@@ -159,9 +159,9 @@ public final class Execution implements AutoCloseable {
     }
 
     /** Returns whether an operator of {@code byteCount} bytes should spill because memory is scarce. Any thread may call it. */
-    boolean isScarceAt(long byteCount) {
+    boolean isUnderPressureAt(long byteCount) {
         return byteCount > limits.sortRunBytes() / SCARCE_MEMORY_DIVISOR
-                && limits.memory().isScarce();
+                && limits.memory().isUnderPressure();
     }
 
     private Execution getRoot() {

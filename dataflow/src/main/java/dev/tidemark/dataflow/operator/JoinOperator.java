@@ -358,7 +358,7 @@ final class JoinOperator implements Operator {
         /** The batches in the queue are counted in no context, so it holds several only while they are small and memory is not scarce. */
         private boolean mayReadAhead() {
             return lastBatchBytes <= 2L * UpdateBatch.MAX_BYTES
-                    && !execution.getLimits().memory().isScarce();
+                    && !execution.getLimits().memory().isUnderPressure();
         }
 
         private boolean hasNextBatch() {

@@ -59,7 +59,7 @@ final class SharedGroups<G> implements Operator.ConcurrentSink, AutoCloseable {
         }
         if (createdBytes[0] > 0) {
             memory.reserveBytes(createdBytes[0]);
-            if (memory.getUsedBytes() > maxBytes || account.isScarceAt(memory.getUsedBytes())) {
+            if (memory.getUsedBytes() > maxBytes || account.isUnderPressureAt(memory.getUsedBytes())) {
                 isFull = true;
             }
         }

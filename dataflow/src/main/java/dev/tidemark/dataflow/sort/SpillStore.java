@@ -164,7 +164,7 @@ public final class SpillStore implements AutoCloseable {
         maxEntryBytes = Math.max(maxEntryBytes, (long) keyLength + row.getEncoded().length);
         buffer.add(key, keyLength, row.getEncoded(), diff);
         if (buffer.getSizeBytes() >= maxBufferBytes
-                || (buffer.getSizeBytes() >= SCARCE_BUFFER_BYTES && memory.isScarce())) {
+                || (buffer.getSizeBytes() >= SCARCE_BUFFER_BYTES && memory.isUnderPressure())) {
             spillBuffer();
         }
         updateReservation();
@@ -175,7 +175,7 @@ public final class SpillStore implements AutoCloseable {
         SpillFile target = openFile();
         buffer = new SortBuffer();
         long sizeBytes = fullBuffer.getSizeBytes();
-        if (sizeBytes < MIN_BACKGROUND_SORT_BYTES || sizeBytes > 2 * maxBufferBytes || memory.isScarce()) {
+        if (sizeBytes < MIN_BACKGROUND_SORT_BYTES || sizeBytes > 2 * maxBufferBytes || memory.isUnderPressure()) {
             awaitPendingRuns();
             addRun(fullBuffer.sortEntries(target));
             return;

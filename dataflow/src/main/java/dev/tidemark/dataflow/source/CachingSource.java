@@ -77,7 +77,7 @@ public final class CachingSource implements DataSource {
     }
 
     private boolean tryReserveBytes(long byteCount) {
-        boolean hasRoom = offeredBytes.addAndGet(byteCount) <= MAX_TOTAL_BYTES && memory.hasRoomFor(byteCount);
+        boolean hasRoom = offeredBytes.addAndGet(byteCount) <= MAX_TOTAL_BYTES && memory.hasCapacityFor(byteCount);
         memory.addBytes(hasRoom ? byteCount : 0);
         return hasRoom;
     }

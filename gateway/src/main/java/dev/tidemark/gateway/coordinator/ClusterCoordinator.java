@@ -10,6 +10,24 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.gateway.cluster.HistoryHold;
+import dev.tidemark.gateway.cluster.LeaderCaller;
+import dev.tidemark.gateway.cluster.Platform;
+import dev.tidemark.gateway.cluster.RetryPolicy;
+import dev.tidemark.gateway.outcome.OutcomeStore;
+import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.gateway.read.ReadCaches;
+import dev.tidemark.gateway.statement.CatalogChange;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.transaction.CatalogCommit;
+import dev.tidemark.gateway.transaction.ClusterExecution;
+import dev.tidemark.gateway.transaction.ClusterTransaction;
+import dev.tidemark.gateway.transaction.DirectExecution;
+import dev.tidemark.gateway.transaction.Transaction;
+import dev.tidemark.gateway.transaction.TransactionOptions;
+import dev.tidemark.gateway.transaction.TransactionServices;
+import dev.tidemark.gateway.transaction.TransactionState;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
@@ -31,7 +49,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     private final ReadCaches caches;
     private final BooleanSupplier isNodeAccepted;
 
-    ClusterCoordinator(TransactionServices services) {
+    public ClusterCoordinator(TransactionServices services) {
         this(services, () -> true);
     }
 

@@ -1,4 +1,7 @@
-/** The statement coordinator: runs reads and optimistic writes against the workers and the sequencer. Its calls block. */
+/**
+ * Assembles a gateway's access to the cluster, for sessions, view maintenance, backups and upgrades, and commits the system's own writes.
+ * Any thread may call a {@link dev.tidemark.gateway.coordinator.Coordinator}. It keeps no durable state.
+ */
 @NullMarked
 package dev.tidemark.gateway.coordinator;
 

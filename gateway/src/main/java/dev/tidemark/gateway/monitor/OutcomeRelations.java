@@ -9,7 +9,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.coordinator.Coordinator;
-import dev.tidemark.gateway.coordinator.OutcomeStore;
+import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
 import java.util.function.Function;

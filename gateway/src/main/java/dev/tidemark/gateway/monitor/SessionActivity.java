@@ -12,7 +12,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
-import dev.tidemark.gateway.coordinator.ClusterExecution;
+import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import io.netty.util.Timeout;

@@ -1,8 +1,8 @@
 package dev.tidemark.gateway.monitor;
 
 import dev.tidemark.core.Row;
-import dev.tidemark.gateway.coordinator.CommitReport;
-import dev.tidemark.gateway.coordinator.Progress;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidemark.gateway.monitor;
 
-import dev.tidemark.gateway.coordinator.Progress;
+import dev.tidemark.gateway.statement.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.plan;
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.PlanFootprint;
-import dev.tidemark.gateway.coordinator.LockingClauses;
+import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.function.ExpressionCompiler;

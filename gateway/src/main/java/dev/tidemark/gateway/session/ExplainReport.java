@@ -1,9 +1,9 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.Row;
-import dev.tidemark.gateway.coordinator.CommitReport;
-import dev.tidemark.gateway.coordinator.StatementResult;
-import dev.tidemark.gateway.transaction.ResultReceiver;
+import dev.tidemark.gateway.pipeline.ResultReceiver;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.statement.Action;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
-import dev.tidemark.gateway.transaction.SessionResources;
+import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.sql.parser.TextSize;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.gateway.auth.Login;
-import dev.tidemark.gateway.coordinator.Statement;
+import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;

@@ -4,7 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.admission.MemoryAccount;
-import dev.tidemark.gateway.transaction.TransactionMachine;
+import dev.tidemark.gateway.pipeline.TransactionMachine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

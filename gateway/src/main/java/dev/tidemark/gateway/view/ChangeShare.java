@@ -3,7 +3,7 @@ package dev.tidemark.gateway.view;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.gateway.coordinator.ClusterSource;
+import dev.tidemark.gateway.read.ClusterSource;
 import java.util.Set;
 
 /**

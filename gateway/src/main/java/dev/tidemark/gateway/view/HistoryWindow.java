@@ -8,7 +8,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.gateway.coordinator.ClusterSource;
+import dev.tidemark.gateway.read.ClusterSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

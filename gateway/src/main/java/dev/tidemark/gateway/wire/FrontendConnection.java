@@ -41,7 +41,7 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUEUED_INPUT_BYTES = 128 << 10;
 
     /** The same limit while the gateway's memory is scarce. */
-    private static final int MAX_SCARCE_INPUT_BYTES = 8 << 10;
+    private static final int MAX_INPUT_BYTES_UNDER_PRESSURE = 8 << 10;
 
     /** How long a closing connection waits for a client that does not read its last messages. */
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
@@ -96,8 +96,8 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     /** Runs on the event loop. */
     private void updateAutoRead() {
         int byteCount = queuedBytes.get();
-        boolean isFull =
-                byteCount > MAX_QUEUED_INPUT_BYTES || (byteCount > MAX_SCARCE_INPUT_BYTES && memory.isScarce());
+        boolean isFull = byteCount > MAX_QUEUED_INPUT_BYTES
+                || (byteCount > MAX_INPUT_BYTES_UNDER_PRESSURE && memory.isUnderPressure());
         if (isFull != readingSuspended) {
             readingSuspended = isFull;
             channel.config().setAutoRead(!isFull);

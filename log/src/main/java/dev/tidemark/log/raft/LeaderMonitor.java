@@ -53,7 +53,7 @@ final class LeaderMonitor {
         lastContact = null;
     }
 
-    boolean isLeaderGone() {
+    boolean isLeaderUnreachable() {
         Contact contact = lastContact;
         return contact != null && contact.equals(finalContact);
     }
@@ -67,7 +67,7 @@ final class LeaderMonitor {
     void checkLeader() {
         Contact contact = lastContact;
         if (contact == null
-                || isLeaderGone()
+                || isLeaderUnreachable()
                 || System.nanoTime() - contact.timeNanos() < TimeUnit.MILLISECONDS.toNanos(SILENCE_MILLIS)
                 || !isProbing.compareAndSet(false, true)) {
             return;

@@ -91,7 +91,7 @@ final class RaftNodeOptions extends NodeOptions {
         if (isElectionSuspended.getAsBoolean()) {
             return Integer.MAX_VALUE;
         }
-        return leaderMonitor.isLeaderGone() ? LeaderMonitor.SILENCE_MILLIS : getLeaderLeaseTimeoutMs();
+        return leaderMonitor.isLeaderUnreachable() ? LeaderMonitor.SILENCE_MILLIS : getLeaderLeaseTimeoutMs();
     }
 
     /** The time after which a leader that hears no majority steps down. No read relies on it. */

@@ -1,0 +1,350 @@
+package dev.tidemark.gateway.outcome;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Sets;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.statement.Results;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the statements of a resubmitted transaction from its committed outcome, in order. The first that differs from the
+ * recorded one gets an error. For one thread.
+ */
+public final class OutcomeReplay {
+    private final Outcome outcome;
+    private final List<OutcomeSignature.UndoneWrite> undoneWrites;
+
+    /** Those of {@link #undoneWrites} with a negative index that have not answered a statement. */
+    private final List<OutcomeSignature.UndoneWrite> unorderedWrites;
+
+    /** The writes of earlier blocks that come next if the client repeats its request unchanged. */
+    private final Queue<OutcomeSignature.UndoneWrite> expectedEarlierWrites = new ArrayDeque<>();
+
+    private final List<OutcomeSignature.UndoneWrite> answeredEarlierWrites = new ArrayList<>();
+
+    /** The indexes of the outputs whose statements have returned the different row count of an earlier block. */
+    private final BitSet contradictedIndexes = new BitSet();
+
+    /** The outputs whose statements now have other column names. */
+    private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
+
+    /** The index of the next output. */
+    private int outputIndex;
+
+    /** The index of the first of {@link #undoneWrites} that has not been passed. */
+    private int undoneIndex;
+
+    /** For each answered statement that the client has not rolled back, its output index, or -1 if it was undone. */
+    private final List<Integer> answeredIndexes = new ArrayList<>();
+
+    /** Throws TM003 if the outcome has no signature to compare with, and the retention of the release that wrote it has passed. */
+    public OutcomeReplay(Outcome outcome, OutcomeHorizon horizon) {
+        this.outcome = outcome;
+        OutcomeSignature signature = outcome.signature();
+        undoneWrites = signature == null || signature.interaction() == null
+                ? List.of()
+                : signature.interaction().undoneWrites();
+        unorderedWrites = new ArrayList<>(undoneWrites);
+        unorderedWrites.removeIf(write -> write.index() >= 0);
+        if (signature == null
+                && outcome.id() instanceof TransactionId.Request
+                && outcome.timestamp() < horizon.expiryTimestamp()) {
+            throw OutcomeErrors.createTooOld(outcome.id()).toException();
+        }
+    }
+
+    public Outcome getOutcome() {
+        return outcome;
+    }
+
+    /** Returns the row count of the DDL statement with {@code signature}, which must be all that the transaction did. */
+    public long replayDefinition(OutcomeSignature signature) {
+        if (outcome.signature() != null && !outcome.signature().digests().equals(signature.digests())) {
+            throw createMismatch();
+        }
+        return outcome.getRowCount();
+    }
+
+    /**
+     * Makes the writes of earlier blocks, after the first {@code repeatedCount}, answer the statements that repeat them in order.
+     * The client may have left those blocks out, so the statements are still compared with the committed ones.
+     */
+    public void expectEarlierWrites(long repeatedCount) {
+        undoneWrites.stream()
+                .filter(OutcomeSignature.UndoneWrite::isOfEarlierBlock)
+                .skip(repeatedCount)
+                .forEach(expectedEarlierWrites::add);
+    }
+
+    /** Declares that the further statements do not belong to an earlier block. */
+    public void skipEarlierWrites() {
+        expectedEarlierWrites.clear();
+    }
+
+    /** Returns whether {@code statements} repeat the expected writes of an earlier block up to one that failed. */
+    public boolean expectsFailure(List<Statement> statements) {
+        PeekingIterator<OutcomeSignature.UndoneWrite> expected =
+                Iterators.peekingIterator(expectedEarlierWrites.iterator());
+        for (Statement statement : statements) {
+            if (expected.hasNext()
+                    && expected.peek().digest() == statement.digest().getAsLong()
+                    && expected.next().errorState() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public List<OutcomeSignature.UndoneWrite> getAnsweredEarlierWrites() {
+        return answeredEarlierWrites;
+    }
+
+    /** Returns TM001 if a statement that the client has not rolled back has returned another row count than it committed with. */
+    @Nullable
+    public SqlError findRowCountError() {
+        return contradictedIndexes.isEmpty()
+                ? null
+                : OutcomeErrors.createResultsUnavailable(
+                        outcome, "this session has received the row counts of a block that was rolled back before it");
+    }
+
+    /** Compares only the writes that took effect, for a caller that has already answered the others. */
+    public void skipUndoneWrites() {
+        undoneIndex = undoneWrites.size();
+        unorderedWrites.clear();
+    }
+
+    /**
+     * Returns the recorded result of the next statement, or null as {@link #replayStatement} does. An undone write whose rows
+     * are missing fails, so that the client rolls it back again, unless {@code defersError}.
+     */
+    @Nullable
+    public StatementResult answerStatement(Statement statement, LiveStatement planned, boolean defersError) {
+        StatementOutput output = replayStatement(statement, planned);
+        StatementResult result = output == null ? null : createResult(planned, output);
+        if (!defersError && result != null && result.unavailableError() != null && answeredIndexes.getLast() < 0) {
+            answeredIndexes.removeLast();
+            throw result.unavailableError().toException();
+        }
+        return result;
+    }
+
+    /**
+     * Returns the recorded output of the next statement, or throws the error that it had. Returns null for a query that has
+     * none: an outcome holds only those that were sent together with the commit.
+     */
+    @Nullable
+    public StatementOutput replayStatement(Statement statement, LiveStatement planned) {
+        if (planned.isQuery() && expectsFailure(List.of(statement))) {
+            return replayEarlierWrite(statement, planned);
+        }
+        int index = outputIndex;
+        for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
+            if (isRecordedAt(index, statement, planned)) {
+                return takeOutput(index, statement, planned);
+            }
+        }
+        if (planned.isQuery()) {
+            return null;
+        }
+        outputIndex = index;
+        StatementOutput earlier = replayEarlierWrite(statement, planned);
+        if (earlier != null) {
+            return earlier;
+        }
+        StatementOutput output = replayWrite(statement, planned);
+        skipEarlierWrites();
+        return output;
+    }
+
+    private @Nullable StatementOutput replayEarlierWrite(Statement statement, LiveStatement planned) {
+        OutcomeSignature.UndoneWrite earlier = expectedEarlierWrites.peek();
+        if (earlier == null || earlier.digest() != statement.digest().getAsLong()) {
+            return null;
+        }
+        answeredEarlierWrites.add(expectedEarlierWrites.remove());
+        unorderedWrites.remove(earlier);
+        boolean mayBeCommitted = takeUndoneWrite(earlier.digest()) == null && isNextOutput(statement, planned);
+        StatementOutput output = replayWriteOfOtherBlock(earlier, planned);
+        if (mayBeCommitted) {
+            answeredIndexes.removeLast();
+            contradictedIndexes.set(
+                    outputIndex, outcome.outputs().get(outputIndex).rowCount() != output.rowCount());
+            takeOutput(outputIndex, statement, planned);
+        }
+        return output;
+    }
+
+    private StatementOutput replayWrite(Statement statement, LiveStatement planned) {
+        OutcomeSignature.UndoneWrite undone = undoneIndex == undoneWrites.size()
+                ? null
+                : takeUndoneWrite(statement.digest().getAsLong());
+        if (undone != null) {
+            return replayUndoneWrite(undone, planned);
+        }
+        return isNextOutput(statement, planned) && !continuesUndoneWrites(statement)
+                ? takeOutput(outputIndex, statement, planned)
+                : replayUnorderedWrite(statement, planned);
+    }
+
+    private boolean isNextOutput(Statement statement, LiveStatement planned) {
+        return outputIndex < outcome.outputs().size() && isRecordedAt(outputIndex, statement, planned);
+    }
+
+    /** Returns whether {@code statement} matches an unordered write, and cannot commit because an undone write precedes it. */
+    private boolean continuesUndoneWrites(Statement statement) {
+        if (unorderedWrites.isEmpty() || !answeredIndexes.contains(-1)) {
+            return false;
+        }
+        long digest = statement.digest().getAsLong();
+        return unorderedWrites.stream().anyMatch(write -> write.digest() == digest);
+    }
+
+    private StatementOutput replayUnorderedWrite(Statement statement, LiveStatement planned) {
+        if (unorderedWrites.isEmpty()) {
+            throw createMismatch();
+        }
+        long digest = statement.digest().getAsLong();
+        long textDigest = statement.digest().hashText();
+        int index = Iterables.indexOf(unorderedWrites, write -> write.digest() == digest);
+        if (index < 0) {
+            index = Iterables.indexOf(
+                    unorderedWrites, write -> write.errorState() != null && write.digest() == textDigest);
+        }
+        if (index < 0) {
+            throw createMismatch();
+        }
+        return replayWriteOfOtherBlock(unorderedWrites.remove(index), planned);
+    }
+
+    private StatementOutput replayWriteOfOtherBlock(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
+        if (undone.rowCount() > 0 && planned.returnsRows()) {
+            // TM001 would tell the client that the later transactions of its pipeline are committed too.
+            throw OutcomeErrors.createRestSkipped(OutcomeErrors.createResultsUnavailable(
+                            outcome, "the result rows of a block that was rolled back before it are not retained"))
+                    .toException();
+        }
+        return replayUndoneWrite(undone, planned);
+    }
+
+    private boolean isRecordedAt(int index, Statement statement, LiveStatement planned) {
+        OutcomeSignature signature = outcome.signature();
+        return signature == null
+                ? hasSameColumns(planned, outcome.outputs().get(index))
+                : signature.hasDigest(index, statement.digest().getAsLong());
+    }
+
+    /** An outcome of a release up to 0.3.0 has no names, so only a statement that spells them out is known to have the same. */
+    private boolean hasOtherColumnNames(int index, Statement statement, LiveStatement planned) {
+        int outputCount = outcome.outputs().size();
+        if (outcome.signature() instanceof OutcomeSignature signature && signature.hasColumnNames(outputCount)) {
+            return !signature.hasDigest(outputCount + index, statement.digest().hashColumnNames());
+        }
+        // The outcome of a session id has no names either, but it is that of this very execution.
+        return outcome.id() instanceof TransactionId.Request
+                && planned.returnsRows()
+                && statement.digest().mayExpandColumns();
+    }
+
+    private StatementOutput takeOutput(int index, Statement statement, LiveStatement planned) {
+        StatementOutput output = outcome.outputs().get(index);
+        if (output.rowCount() > 0 && hasOtherColumnNames(index, statement, planned)) {
+            renamedOutputs.add(output);
+        }
+        answeredIndexes.add(index);
+        outputIndex = index + 1;
+        return output;
+    }
+
+    /** Returns the result that {@code output}, which {@link #replayStatement} returned, stands for. */
+    public StatementResult createResult(LiveStatement planned, StatementOutput output) {
+        if (!hasSameColumns(planned, output) || renamedOutputs.contains(output)) {
+            return createUnavailable(output, "the definition of its result columns has changed");
+        }
+        if (planned.returnsRows() && !output.hasAllRows()) {
+            return createUnavailable(output, "its result rows are not retained");
+        }
+        return Results.create(planned, output);
+    }
+
+    /** Discards all but the first {@code statementCount} answered statements. */
+    public void rollBackTo(int statementCount) {
+        while (answeredIndexes.size() > statementCount) {
+            int index = answeredIndexes.removeLast();
+            outputIndex = index < 0 ? outputIndex : index;
+        }
+        contradictedIndexes.clear(outputIndex, outcome.outputs().size());
+    }
+
+    /** Throws unless the answered statements are exactly the writes that took effect. */
+    public void checkComplete() {
+        if (answeredIndexes.contains(-1)
+                || !outcome.outputs().subList(outputIndex, outcome.outputs().size()).stream()
+                        .allMatch(StatementOutput::isQuery)) {
+            throw createMismatch();
+        }
+    }
+
+    public StatementResult createUnavailable(StatementOutput output, String reason) {
+        return StatementResult.createUnavailable(
+                output.rowCount(), OutcomeErrors.createResultsUnavailable(outcome, reason));
+    }
+
+    /** A resubmission may leave out writes that were undone, as after an error that does not recur. */
+    private OutcomeSignature.@Nullable UndoneWrite takeUndoneWrite(long digest) {
+        long writeCount = answeredIndexes.stream()
+                .filter(index -> index < 0 || !outcome.outputs().get(index).isQuery())
+                .count();
+        for (int index = undoneIndex; index < undoneWrites.size(); index++) {
+            OutcomeSignature.UndoneWrite undone = undoneWrites.get(index);
+            if (undone.index() == writeCount && undone.digest() == digest) {
+                undoneIndex = index + 1;
+                return undone;
+            }
+        }
+        return null;
+    }
+
+    private StatementOutput replayUndoneWrite(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
+        if (undone.errorState() != null) {
+            SqlError error = SqlError.of(
+                    undone.errorState(),
+                    "the statement failed when its transaction was first submitted, and was rolled back");
+            throw (undone.constraintName() == null ? error : error.withConstraintName(undone.constraintName()))
+                    .toException();
+        }
+        answeredIndexes.add(-1);
+        return new StatementOutput(undone.rowCount(), List.of(), false, getResultTypeHash(planned));
+    }
+
+    private static boolean hasSameColumns(LiveStatement planned, StatementOutput output) {
+        return getResultTypeHash(planned) == output.resultTypeHash() && planned.isQuery() == output.isQuery();
+    }
+
+    /** A statement that can no longer be planned has no result columns. */
+    private static int getResultTypeHash(LiveStatement planned) {
+        return planned.getPlan() == null ? 0 : planned.getPlan().getResultTypeHash();
+    }
+
+    private SqlException createMismatch() {
+        return OutcomeErrors.createOtherStatements(outcome).toException();
+    }
+}

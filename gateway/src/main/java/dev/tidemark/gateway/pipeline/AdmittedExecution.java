@@ -1,0 +1,200 @@
+package dev.tidemark.gateway.pipeline;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.admission.Admission;
+import dev.tidemark.gateway.admission.CapacityPool;
+import dev.tidemark.gateway.monitor.GatewayMetrics;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.monitor.SessionActivity.Phase;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.ClusterExecution;
+import dev.tidemark.gateway.transaction.TransactionOptions;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link ClusterExecution} whose calls pass admission control and show in the session's activity. It stays open until its owner and every
+ * cursor that it returned have released it, because a suspended portal can outlive a commit.
+ */
+sealed class AdmittedExecution permits OpenTransaction {
+    final SessionResources resources;
+    private final ClusterExecution execution;
+    private boolean hasOnlyPointAccess = true;
+    private int referenceCount = 1;
+
+    /** The bytes of the statements that {@link #execution} keeps, which stay on the session's account until it is closed. */
+    private long retainedBytes;
+
+    AdmittedExecution(SessionResources resources, ClusterExecution execution) {
+        this.resources = resources;
+        this.execution = execution;
+    }
+
+    static AdmittedExecution beginDirect(SessionResources resources, @Nullable Long asOfTimestamp) {
+        return new AdmittedExecution(
+                resources, resources.coordinator().beginDirectExecution(createOptions(resources, asOfTimestamp)));
+    }
+
+    static TransactionOptions createOptions(SessionResources resources, @Nullable Long asOfTimestamp) {
+        return new TransactionOptions(
+                asOfTimestamp,
+                resources.settings().getValues().replicaIndex(),
+                resources.settings().getCommitTimestamp(),
+                resources.systemRelations(),
+                resources.work()::runWithoutPermit);
+    }
+
+    /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
+    StatementResult runQuery(Statement statement) {
+        return resources
+                .activity()
+                .runQuery(() -> runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
+                    try {
+                        UpdateCursor rows = execution.executeQuery(statement, getCancellation());
+                        return retainResult(new StatementResult(
+                                0,
+                                ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
+                    } finally {
+                        reportReadTimestamp(statement);
+                    }
+                }));
+    }
+
+    CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
+        int statementCount = 0;
+        for (PendingTransaction transaction : transactions) {
+            transaction.statements().forEach(this::recordAccess);
+            statementCount += transaction.statements().size();
+        }
+        CapacityPool pool =
+                selectWritePool(Iterables.getLast(transactions.getLast().statements(), null));
+        long startNanos = System.nanoTime();
+        CommitReport report = runCommit(pool, () -> execution.commit(transactions, unorderedWrites, getCancellation()));
+        resources.metrics().recordCommitRound(statementCount, System.nanoTime() - startNanos);
+        return report.withResults(List.copyOf(Lists.transform(report.results(), this::retainResult)));
+    }
+
+    <T> T runCommit(CapacityPool pool, Supplier<T> commit) {
+        return runAdmitted(Phase.COMMITTING, pool, () -> {
+            try {
+                return commit.get();
+            } catch (SqlException | ConnectionClosedException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                // The request may already have been sent, so the error must not imply a rollback.
+                throw new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the outcome of the commit is unknown after an "
+                                + GatewayMetrics.convertFailure(e).message());
+            }
+        });
+    }
+
+    /** Ends the execution for its owner. */
+    void end() {
+        release();
+    }
+
+    void retain() {
+        referenceCount++;
+    }
+
+    void release() {
+        if (--referenceCount == 0) {
+            execution.close();
+            resources.memory().releaseTransactionBytes(retainedBytes);
+        }
+    }
+
+    void addRetainedBytes(long byteCount) {
+        retainedBytes += byteCount;
+        resources.memory().addTransactionBytes(byteCount);
+    }
+
+    /** Keeps the execution open until the rows of {@code result} are closed. */
+    StatementResult retainResult(StatementResult result) {
+        retain();
+        return new StatementResult(
+                result.rowCount(), Cursors.withCloseAction(result.rows(), this::release), result.unavailableError());
+    }
+
+    CapacityPool selectQueryPool(Statement query) {
+        ExecutablePlan plan = query.planner().apply(resources.coordinator().getCatalog());
+        Admission admission = resources.admission();
+        if (!plan.readsTables()) {
+            return admission.tableFreeQueries();
+        }
+        if (plan.isPointAccess()) {
+            return admission.pointStatements();
+        }
+        boolean scans = !plan.getDataflow().isIndexed()
+                && Plans.containsNode(
+                        plan.getPlan().source(),
+                        node -> node instanceof Plan.Scan scan
+                                && scan.access().getEqualityColumns().isEmpty());
+        return scans ? admission.scans() : admission.statements();
+    }
+
+    CapacityPool selectWritePool(@Nullable Statement write) {
+        return write != null && write.input() instanceof ClientInput input && !input.isComplete()
+                ? resources.admission().streams()
+                : hasOnlyPointAccess
+                        ? resources.admission().pointStatements()
+                        : resources.admission().statements();
+    }
+
+    void recordAccess(Statement statement) {
+        hasOnlyPointAccess = hasOnlyPointAccess
+                && isPointAccess(statement, resources.coordinator().getCatalog());
+    }
+
+    static boolean isPointAccess(Statement statement, Catalog catalog) {
+        try {
+            return statement.planner().apply(catalog).isPointAccess();
+        } catch (SqlException _) {
+            // The coordinator plans the statement again, and reports the error in its place in the execution.
+            return false;
+        }
+    }
+
+    Cancellation getCancellation() {
+        return resources.activity().getCancellation();
+    }
+
+    void reportReadTimestamp(Statement statement) {
+        if (execution.getReadTimestamp() != 0) {
+            resources.settings().setReadTimestamp(statement.selectReadTimestamp(execution.getReadTimestamp()));
+        }
+    }
+
+    <T> T runAdmitted(Phase phase, CapacityPool pool, Supplier<T> call) {
+        SessionActivity activity = resources.activity();
+
+        activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
+        try {
+            return resources.work().runAdmitted(pool, () -> {
+                getCancellation().throwIfCancelled();
+                activity.setPhase(phase, execution);
+                return call.get();
+            });
+        } finally {
+            activity.setPhase(Phase.PROCESSING, null);
+        }
+    }
+}

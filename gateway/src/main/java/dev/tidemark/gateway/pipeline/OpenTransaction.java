@@ -1,0 +1,233 @@
+package dev.tidemark.gateway.pipeline;
+
+import com.google.common.collect.Iterables;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.monitor.SessionActivity.Phase;
+import dev.tidemark.gateway.statement.CatalogChange;
+import dev.tidemark.gateway.statement.CatalogDependencies;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.ReadPosition;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.Transaction;
+import dev.tidemark.gateway.transaction.WriteOptions;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Transaction} of a session that has answered statements before their commit. */
+final class OpenTransaction extends AdmittedExecution {
+    private static final int MAX_UNCOUNTED_TEXT_LENGTH = 8 << 10;
+    private static final int MAX_PLANNING_ERROR_BYTES = 64 << 20;
+
+    /** The most that a parse tree and a plan take for each character of their text. */
+    private static final long BYTES_PER_CHARACTER = 50;
+
+    private final Transaction transaction;
+    private int bufferedCount;
+    private boolean hasAttemptedWrite;
+    private boolean hasLockingRead;
+    private boolean isUnanswered;
+    private long planningErrorBytes;
+    private long commitTimestamp;
+    private @Nullable SqlError fatalError;
+
+    private OpenTransaction(SessionResources resources, Transaction transaction) {
+        super(resources, transaction);
+        this.transaction = transaction;
+    }
+
+    static OpenTransaction begin(SessionResources resources, @Nullable Long asOfTimestamp) {
+        return new OpenTransaction(
+                resources, resources.coordinator().beginTransaction(createOptions(resources, asOfTimestamp)));
+    }
+
+    int getBufferedCount() {
+        return bufferedCount;
+    }
+
+    /** Returns whether the transaction needs a commit timestamp in {@code mode}, because it has a write or something that counts as one. */
+    boolean needsCommit(WriteOptions.Mode mode) {
+        return bufferedCount > 0
+                || isUnanswered
+                || (hasLockingRead && mode != WriteOptions.Mode.SPLIT_PIPELINE)
+                || (hasAttemptedWrite && mode == WriteOptions.Mode.ATOMIC);
+    }
+
+    void markWriteAttempted() {
+        hasAttemptedWrite = true;
+    }
+
+    /** Returns whether the transaction repeats a committed one, and could not return one of its results. */
+    boolean isUnanswered() {
+        return isUnanswered;
+    }
+
+    /** Makes all further writes and the commit fail with {@code error}, whatever is rolled back to a savepoint. */
+    void fail(SqlError error) {
+        fatalError = error;
+    }
+
+    private void throwIfFailed() {
+        if (fatalError != null) {
+            throw fatalError.toException();
+        }
+    }
+
+    /** Counts a long {@code text} if the coordinator keeps its statement. */
+    void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
+        long statementBytes = text.length() > MAX_UNCOUNTED_TEXT_LENGTH ? text.length() + parseTreeBytes : 0;
+        boolean mayRetain = planningErrorBytes + statementBytes <= MAX_PLANNING_ERROR_BYTES;
+        transaction.recordPlanningError(error, planner, mayRetain, getCancellation());
+        if (mayRetain && transaction.retainsStatement(planner)) {
+            planningErrorBytes += statementBytes;
+            addRetainedBytes(statementBytes);
+        }
+    }
+
+    /** Returns the current state, for a query that starts later, and after the commit if {@code mayOutliveCommit}. */
+    BoundSnapshot bindSnapshot(boolean mayOutliveCommit) {
+        ReadPosition position = new ReadPosition(
+                bufferedCount, mayOutliveCommit ? transaction.retainSource(getCancellation()) : null, 0);
+        retain();
+        return new BoundSnapshot(this, position);
+    }
+
+    @Override
+    StatementResult runQuery(Statement query) {
+        Statement statement = lockRows(query);
+        return runPlannedRead(statement, () -> super.runQuery(statement));
+    }
+
+    /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
+    private Statement lockRows(Statement statement) {
+        if (statement.locking() == null) {
+            return statement;
+        }
+        hasLockingRead = true;
+        return runPlannedRead(
+                statement,
+                () -> resources
+                        .activity()
+                        .runQuery(() -> runAdmitted(
+                                Phase.READING,
+                                selectQueryPool(statement),
+                                () -> transaction.lockRows(statement, getCancellation()))));
+    }
+
+    /** Records an error of {@code read} that comes from planning {@code statement}, which may have succeeded at Bind with an older catalog. */
+    private <T> T runPlannedRead(Statement statement, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            if (CatalogDependencies.hasSameError(
+                    e.getError(), statement.planner(), resources.coordinator().getCatalog())) {
+                String text = statement.digest().getText();
+                recordPlanningError(e.getError(), statement.planner(), text, BYTES_PER_CHARACTER * text.length());
+            }
+            throw e;
+        }
+    }
+
+    void prefetchKeys(List<Statement> statements, WriteOptions options) {
+        statements.forEach(this::recordAccess);
+        runAdmitted(Phase.BUFFERING, selectWritePool(null), () -> {
+            transaction.prefetchKeys(statements, options, getCancellation());
+            return statements;
+        });
+    }
+
+    boolean tryEvaluateLastStatements(List<Statement> statements, WriteOptions options) {
+        throwIfFailed();
+        statements.forEach(this::recordAccess);
+        return runAdmitted(
+                Phase.BUFFERING,
+                selectWritePool(null),
+                () -> transaction.tryEvaluateLastStatements(statements, options, getCancellation()));
+    }
+
+    /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
+    StatementResult bufferWrite(Statement write, long statementBytes, WriteOptions options) {
+        throwIfFailed();
+        Statement statement = lockRows(write);
+        hasAttemptedWrite = true;
+        resources.memory().checkTransactionBytes(statementBytes);
+        recordAccess(statement);
+        StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
+            try {
+                return transaction.bufferWrite(statement, options, getCancellation());
+            } catch (SqlException e) {
+                if (transaction.retainsStatement(statement.planner())) {
+                    addRetainedBytes(statementBytes);
+                }
+                if (e.getState().isDataError() && transaction.getReadTimestamp() != 0) {
+                    resources.settings().setCommitTimestamp(transaction.getReadTimestamp());
+                }
+                throw e;
+            } finally {
+                reportReadTimestamp(statement);
+            }
+        });
+        bufferedCount++;
+        isUnanswered |= result.unavailableError() != null;
+        addRetainedBytes(statementBytes);
+        return retainResult(result);
+    }
+
+    void rollBackTo(int retainedCount) {
+        if (retainedCount < bufferedCount) {
+            transaction.rollBackTo(retainedCount);
+            bufferedCount = retainedCount;
+        }
+    }
+
+    List<UndoneWrite> undoAllWrites() {
+        return transaction.undoAllWrites();
+    }
+
+    @Override
+    CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
+        throwIfFailed();
+        return recordCommit(super.commit(transactions, unorderedWrites));
+    }
+
+    boolean mayCommitWithDdl() {
+        return transaction.findDdlCommit() != null;
+    }
+
+    /** See {@link Transaction.DdlCommit}. The results of the report are not retained. */
+    Optional<CommitReport> commitWithDdl(TransactionId id, List<UndoneWrite> unorderedWrites, CatalogChange change) {
+        throwIfFailed();
+        Transaction.DdlCommit commit = Objects.requireNonNull(transaction.findDdlCommit());
+        return runCommit(
+                        resources.admission().statements(),
+                        () -> Optional.ofNullable(commit.commitWithDdl(id, unorderedWrites, change, getCancellation())))
+                .map(this::recordCommit);
+    }
+
+    private CommitReport recordCommit(CommitReport report) {
+        commitTimestamp = Iterables.getFirst(report.timestamps(), 0L);
+        return report;
+    }
+
+    /** Returns the commit timestamp of the buffered writes, or 0. */
+    long getCommitTimestamp() {
+        return commitTimestamp;
+    }
+
+    /** Its locks end at once, even if a cursor outlives it. */
+    @Override
+    void end() {
+        transaction.releaseLocks();
+        release();
+    }
+}

@@ -1,0 +1,408 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.commit.change.RowLocalWrite;
+import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.CorrectedCopy;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.PackedRows;
+import dev.tidemark.dataflow.source.ReadShortcut;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored tables from the workers, and counts that work. One thread at a time uses each cursor; any thread may read the counts. */
+public final class ClusterSource implements DataSource {
+    private static final long VALIDATION_TIMEOUT_MILLIS = 600_000;
+
+    /** A look-up of more keys than this is treated like a scan. */
+    private static final int MAX_INTERACTIVE_KEY_COUNT = 1024;
+
+    /** What a request that returns nothing costs in each partition, in the unit of {@link RecentChanges}. */
+    private static final long PARTITION_COST = 2;
+
+    /** The same for a read of a group of a join, which would pass over a table's changes since the view's progress. */
+    private static final long JOIN_GROUP_COST = 1024;
+
+    private static final Endpoint<WorkerProtocol.ReadRequest, WorkerProtocol.ReadResponse> BULK_READ =
+            WorkerProtocol.READ.withLane(Lane.BULK);
+
+    private final Transport transport;
+    private final WorkerCall.Context context;
+
+    private final ResultCache results;
+    private final SharedCopies copies;
+    private final Supplier<Catalog> catalog;
+    private final AtomicLong scannedRowCount;
+    private final AtomicLong changeCount;
+
+    ClusterSource(
+            Transport transport,
+            WorkerCall.Context context,
+            ResultCache results,
+            SharedCopies copies,
+            Supplier<Catalog> catalog) {
+        this.results = results;
+        this.copies = copies;
+
+        this.transport = transport;
+        this.context = context;
+        this.catalog = catalog;
+        scannedRowCount = new AtomicLong();
+        changeCount = new AtomicLong();
+    }
+
+    /** Creates a source that adds its work to the counts of {@code original}. */
+    private ClusterSource(ClusterSource original, Catalog fixedCatalog) {
+        results = original.results;
+        copies = original.copies;
+        transport = original.transport;
+        context = original.context;
+        catalog = () -> fixedCatalog;
+        scannedRowCount = original.scannedRowCount;
+        changeCount = original.changeCount;
+    }
+
+    /** Returns a source whose rows have the columns of {@code fixedCatalog}, whatever DDL follows. */
+    public ClusterSource withCatalog(Catalog fixedCatalog) {
+        return new ClusterSource(this, fixedCatalog);
+    }
+
+    /** Returns a source whose pages count in {@code memory} until they have been consumed. */
+    public ClusterSource withMemory(MemoryContext memory) {
+        return new ClusterSource(transport, context.withMemory(memory), results, copies, catalog);
+    }
+
+    /** Changes with the timestamps of their transactions, in no order. */
+    public interface HistoryCursor extends UpdateCursor {
+        /** Returns the timestamp of each update in the batch that {@link #next} returned last. */
+        List<Long> getTimestamps();
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp) {
+        return readCached(spec, timestamp, getRequestCost(), wider -> openCursor(wider, null, timestamp, false));
+    }
+
+    @Override
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return afterTimestamp == timestamp
+                ? UpdateCursor.of(List.of())
+                : openCursor(spec, afterTimestamp, timestamp, false);
+    }
+
+    @Override
+    public UpdateCursor readRecentChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
+        List<Update> updates = usesSharedChanges(spec)
+                ? results.findChanges(spec, afterTimestamp, timestamp, JOIN_GROUP_COST, new TableReader(spec.tableId()))
+                : null;
+        return updates == null
+                ? readChanges(spec, afterTimestamp, timestamp)
+                : UpdateCursor.of(Updates.accumulate(spec, updates));
+    }
+
+    @Override
+    public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
+        List<Update> packed = new ArrayList<>(1);
+        readCached(
+                        spec.withReduction(new ReadSpec.Packed(columns)),
+                        timestamp,
+                        JOIN_GROUP_COST,
+                        _ -> UpdateCursor.of(PackedRows.packRows(read(spec, timestamp), columns)))
+                .drain(packed::add);
+        return packed;
+    }
+
+    @Override
+    public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
+        return readCached(
+                spec, timestamp, JOIN_GROUP_COST, _ -> shortcut.opener().apply(this));
+    }
+
+    @Override
+    public @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
+        return context.replicaIndex() != null
+                ? null
+                : copies.findCopy(
+                        copyId,
+                        timestamp,
+                        context.cancellation().get(),
+                        base -> corrector.correctCopy(this, base, timestamp));
+    }
+
+    private UpdateCursor readCached(
+            ReadSpec spec, long timestamp, long readCost, Function<ReadSpec, UpdateCursor> opener) {
+        return ResultCache.isCacheable(spec) && usesSharedChanges(spec)
+                ? results.readResult(spec, timestamp, readCost, new TableReader(spec.tableId()), opener)
+                : opener.apply(spec);
+    }
+
+    /** A reader of one replica must see that replica's own rows. */
+    private boolean usesSharedChanges(ReadSpec spec) {
+        return context.replicaIndex() == null
+                && !(spec.condition() instanceof KeyCondition.Range)
+                && !(spec.condition() instanceof KeyCondition.Equal equal
+                        && equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT)
+                && catalog.get().getTable(spec.tableId()).kind() == TableKind.BASE;
+    }
+
+    private long getRequestCost() {
+        return PARTITION_COST * context.topology().get().getPartitionCount();
+    }
+
+    @Override
+    public boolean servesCommittedHistory() {
+        return true;
+    }
+
+    @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    /** Returns the part of {@link #readChanges} that is in the partitions that {@code isIncluded} accepts. */
+    public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp, IntPredicate isIncluded) {
+        return new Cursor(startRead(spec, afterTimestamp, timestamp, false, () -> null, isIncluded), true);
+    }
+
+    /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
+    public HistoryCursor readHistory(ReadSpec spec, long afterTimestamp, long timestamp) {
+        return openCursor(spec, afterTimestamp, timestamp, true);
+    }
+
+    /** Returns how many rows workers examined for {@link #read}. */
+    public long getScannedRowCount() {
+        return scannedRowCount.get();
+    }
+
+    /** Returns how many updates {@link #readChanges} delivered. */
+    public long getChangeCount() {
+        return changeCount.get();
+    }
+
+    /** Starts to read {@code spec} at {@code timestamp} for a row-local write. */
+    public Scan openScan(ReadSpec spec, long timestamp) {
+        return new Scan(spec, timestamp);
+    }
+
+    /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */
+    public <Q> @Nullable Update checkStage(
+            Endpoint<Q, WorkerProtocol.ReadResponse> endpoint, Set<Integer> partitions, IntFunction<Q> requests) {
+        try (WorkerCall call = new WorkerCall(
+                context,
+                partitions,
+                true,
+                (worker, cursors, _) -> transport.call(
+                        worker, endpoint, requests.apply(cursors.getFirst().partition()), VALIDATION_TIMEOUT_MILLIS))) {
+            for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
+                if (!rows.updates().isEmpty()) {
+                    return rows.updates().getFirst();
+                }
+            }
+        }
+        return null;
+    }
+
+    private HistoryCursor openCursor(
+            ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
+        return new Cursor(
+                startRead(spec, afterTimestamp, timestamp, withTimestamps, () -> null, null), afterTimestamp != null);
+    }
+
+    private WorkerCall startRead(
+            ReadSpec spec,
+            @Nullable Long afterTimestamp,
+            long timestamp,
+            boolean withTimestamps,
+            Supplier<@Nullable RowLocalWrite> write,
+            @Nullable IntPredicate isIncluded) {
+        TableDefinition table = catalog.get().getTable(spec.tableId());
+        int partitionCount = context.topology().get().getPartitionCount();
+        Set<Bytes> primaryKeys = spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
+        Map<Integer, List<Bytes>> keysByPartition =
+                primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
+        Collection<Integer> partitions = keysByPartition != null
+                ? keysByPartition.keySet()
+                : IntStream.range(0, partitionCount).boxed().toList();
+        if (isIncluded != null) {
+            partitions = partitions.stream().filter(isIncluded::test).toList();
+        }
+        return new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
+            ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
+                    ? spec
+                    : spec.withCondition(
+                            new KeyCondition.Equal(table.primaryKey(), collectKeys(keysByPartition, cursors)));
+            WorkerProtocol.ReadRequest request = new WorkerProtocol.ReadRequest(
+                    workerSpec,
+                    cursors,
+                    afterTimestamp,
+                    timestamp,
+                    withTimestamps,
+                    table.columns().size(),
+                    write.get());
+            return transport.call(
+                    worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, WorkerProtocol.READ_TIMEOUT_MILLIS);
+        });
+    }
+
+    /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */
+    private static boolean isBulk(ReadSpec spec, @Nullable Long afterTimestamp) {
+        return switch (spec.condition()) {
+            case KeyCondition.Equal equal -> equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT;
+            case KeyCondition.Range _ -> false;
+            case KeyCondition.All _ ->
+                afterTimestamp == null
+                        && !(spec.reduction() instanceof ReadSpec.Accumulate accumulate && accumulate.stored() != null);
+        };
+    }
+
+    private static Map<Integer, List<Bytes>> groupByPartition(Set<Bytes> keys, int partitionCount) {
+        Map<Integer, List<Bytes>> keysByPartition = new HashMap<>();
+        keys.forEach(key -> keysByPartition
+                .computeIfAbsent(Topology.getPartition(key, partitionCount), _ -> new ArrayList<>())
+                .add(key));
+        return keysByPartition;
+    }
+
+    private static Set<Bytes> collectKeys(Map<Integer, List<Bytes>> keysByPartition, List<PartitionCursor> cursors) {
+        Set<Bytes> keys = new HashSet<>();
+        cursors.forEach(cursor -> keys.addAll(keysByPartition.getOrDefault(cursor.partition(), List.of())));
+        return keys;
+    }
+
+    /** The rows of a read, of which the workers can evaluate those that have not been returned. */
+    public final class Scan implements UpdateCursor {
+        private final WorkerCall call;
+        private @Nullable RowLocalWrite write;
+
+        private Scan(ReadSpec spec, long timestamp) {
+            call = startRead(spec, null, timestamp, false, () -> write, null);
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            WorkerProtocol.Rows page = readPage();
+            return page == null ? null : page.updates();
+        }
+
+        /** Passes each remaining page to {@code consumer}, after its worker has evaluated {@code newWrite} on it. */
+        public void evaluateRemainingPages(RowLocalWrite newWrite, Consumer<WorkerProtocol.Rows> consumer) {
+            write = newWrite;
+            call.repeatPendingRequests();
+            for (WorkerProtocol.Rows page = readPage(); page != null; page = readPage()) {
+                consumer.accept(page);
+            }
+        }
+
+        private WorkerProtocol.@Nullable Rows readPage() {
+            WorkerProtocol.Rows page = call.next();
+            scannedRowCount.addAndGet(page == null ? 0 : page.scannedRowCount());
+            return page;
+        }
+
+        @Override
+        public void close() {
+            call.close();
+        }
+    }
+
+    private final class TableReader implements RecentChanges.Reader {
+        private final int tableId;
+
+        TableReader(int tableId) {
+            this.tableId = tableId;
+        }
+
+        @Override
+        public int getTableId() {
+            return tableId;
+        }
+
+        @Override
+        public long getCatalogVersion() {
+            return catalog.get().version();
+        }
+
+        @Override
+        public long getRequestCost() {
+            return ClusterSource.this.getRequestCost();
+        }
+
+        @Override
+        public void awaitCompletion(CompletableFuture<?> extension) {
+            context.platform().awaitCompletion(extension, context.cancellation().get());
+        }
+
+        @Override
+        public HistoryCursor readHistory(long afterTimestamp, long timestamp) {
+            return ClusterSource.this.readHistory(ReadSpec.of(tableId, KeyCondition.ALL), afterTimestamp, timestamp);
+        }
+    }
+
+    private final class Cursor implements HistoryCursor {
+        private final boolean readsChanges;
+        private @Nullable WorkerCall call;
+        private List<Long> timestamps = List.of();
+
+        Cursor(WorkerCall call, boolean readsChanges) {
+            this.call = call;
+            this.readsChanges = readsChanges;
+        }
+
+        @Override
+        public @Nullable List<Update> next() {
+            WorkerProtocol.Rows rows = call == null ? null : call.next();
+            if (rows == null) {
+                return null;
+            }
+            if (readsChanges) {
+                changeCount.addAndGet(rows.updates().size());
+            } else {
+                scannedRowCount.addAndGet(rows.scannedRowCount());
+            }
+
+            timestamps = rows.timestamps();
+            return rows.updates();
+        }
+
+        @Override
+        public List<Long> getTimestamps() {
+            return timestamps;
+        }
+
+        @Override
+        public void close() {
+            if (call != null) {
+                call.close();
+                call = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.Transport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's access to the workers. Any thread may use it. */
+public record WorkerClient(ClusterClient cluster, Transport transport, ReplicaChooser chooser, ReadCaches caches) {
+    /** Returns the stored tables. {@code replicaIndex} is the only replica of each partition to read from, or null for any. */
+    public ClusterSource openSource(
+            Supplier<Cancellation> cancellation,
+            Supplier<Catalog> catalog,
+            @Nullable Integer replicaIndex,
+            MemoryContext memory) {
+        return new ClusterSource(
+                transport,
+                new WorkerCall.Context(
+                        cluster.platform(),
+                        () -> cluster.snapshots().getSnapshot().topology(),
+                        chooser,
+                        cancellation,
+                        replicaIndex,
+                        memory),
+                caches.results(),
+                caches.copies(),
+                catalog);
+    }
+
+    /** Returns the stored tables under the latest known catalog, for a reader that counts its own memory. */
+    public ClusterSource openSource(Cancellation cancellation) {
+        return openSource(
+                () -> cancellation, () -> cluster.snapshots().getSnapshot().catalog(), null, MemoryContext.UNTRACKED);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tidemark.gateway.stage;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.TableUpdate;
+import dev.tidemark.commit.change.WriteFootprint;
+import dev.tidemark.commit.protocol.ReservationId;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.gateway.cluster.Platform;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Finds out from the first updates of a large write whether older ones are changing the same rows, or have done so since its timestamp. Each of their commits would
+ * make it stage those rows again, so it stops, waits for them and scans afterwards. Only a statement that does not depend on its
+ * client takes part. One thread uses it.
+ */
+public final class OverlapCheck {
+    private static final int MAX_UPDATE_COUNT = 32;
+
+    /** If no older write ends for this long, the statement runs beside them, so that none acts as a lock. */
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final StageClient stages;
+    private final ExecutablePlan plan;
+    private final StatementContext context;
+    private final int tableId;
+    private final List<TableUpdate> updates = new ArrayList<>(0);
+    private long sizeBytes;
+
+    /** Ends an evaluation that should wait. Its stage is open and empty, and whoever catches it must use or drop that stage. */
+    public static final class OverlapException extends RuntimeException {
+        private final long stageId;
+        private final transient Set<Long> blockerIds;
+
+        private OverlapException(long stageId, Set<Long> blockerIds) {
+            super(null, null, false, false);
+            this.stageId = stageId;
+            this.blockerIds = blockerIds;
+        }
+
+        public long getStageId() {
+            return stageId;
+        }
+    }
+
+    public OverlapCheck(StageClient stages, ExecutablePlan plan, StatementContext context) {
+        this.stages = stages;
+        this.plan = plan;
+        this.context = context;
+        tableId = Objects.requireNonNull(plan.getTargetTable()).id();
+    }
+
+    /** Notes {@code update}, and returns whether there are now enough for {@link #claimRows}. */
+    public boolean addUpdate(TableUpdate update) {
+        updates.add(update);
+        sizeBytes += update.row().getEncoded().length;
+        return updates.size() >= Math.min(MAX_UPDATE_COUNT, stages.limits().maxRowCount())
+                || sizeBytes > WriteFootprint.MAX_PART_BYTES;
+    }
+
+    public int getUpdateCount() {
+        return updates.size();
+    }
+
+    /** Claims the statement's rows for the empty stage {@code stageId}, and throws {@link OverlapException} if it should wait. */
+    public void claimRows(long stageId, long catalogVersion, long readTimestamp, Cancellation cancellation) {
+        List<Row> oldRows = updates.stream()
+                .filter(update -> update.tableId() == tableId && update.diff() < 0)
+                .map(TableUpdate::row)
+                .toList();
+        // A statement that sleeps leaves the cluster idle, so running others after it would only delay them.
+        if (oldRows.isEmpty() || plan.callsSleep()) {
+            return;
+        }
+        WriteFootprint footprint = WriteFootprint.create(
+                plan,
+                context,
+                catalogVersion,
+                oldRows.stream()
+                        .filter(row -> row.getEncoded().length <= WriteFootprint.MAX_PART_BYTES)
+                        .toList());
+        Set<Long> blockerIds = requestOlderClaims(
+                        stages,
+                        new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
+                        cancellation)
+                .stream()
+                .filter(claim -> footprint.overlaps(WriteFootprint.decode(claim.description())))
+                .map(SequencerRequest.ClaimRows::stageId)
+                .collect(Collectors.toSet());
+        if (!blockerIds.isEmpty()) {
+            throw new OverlapException(stageId, blockerIds);
+        }
+    }
+
+    /** Blocks until the writes that caused {@code overlap} have ended or are idle, or until none has ended for too long. */
+    public static void awaitOlderWrites(StageClient stages, OverlapException overlap, Cancellation cancellation) {
+        Platform platform = stages.cluster().platform();
+        long progressNanos = platform.getNanos();
+        for (long blockerId : new TreeSet<>(overlap.blockerIds)) {
+            ReservationId claim = new ReservationId(ReservationId.Kind.CLAIM, blockerId);
+            while (stages.cluster().sequencer().awaitReservation(claim, overlap.stageId, cancellation)) {
+                if (platform.getNanos() - progressNanos >= MAX_WAIT_NANOS) {
+                    return;
+                }
+            }
+            progressNanos = platform.getNanos();
+        }
+    }
+
+    /** A new leader knows no claims, so a lost answer counts as none. */
+    private static List<SequencerRequest.ClaimRows> requestOlderClaims(
+            StageClient stages, SequencerRequest.ClaimRows request, Cancellation cancellation) {
+        return stages.cluster().sequencer().sendOnce(request, cancellation)
+                        instanceof SequencerResponse.OlderClaims older
+                ? older.claims()
+                : List.of();
+    }
+}

@@ -1,0 +1,415 @@
+package dev.tidemark.gateway.stage;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.ChunkBuffers;
+import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.change.ReadSet;
+import dev.tidemark.commit.change.TableUpdate;
+import dev.tidemark.commit.change.WriteExpansion;
+import dev.tidemark.commit.disk.ChangeSize;
+import dev.tidemark.commit.format.ChunkData;
+import dev.tidemark.commit.format.ChunkReference;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.gateway.cluster.SequencerClient;
+import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the updates of one large transaction into the log, invisible until it commits. Each method takes its updates before it
+ * waits, and a chunk stays queued until the log has it, so an exception loses nothing. Not thread-safe.
+ */
+public final class Stage {
+
+    /** The chunks in flight suffice for this rate at the log's latency, within the next two bounds. */
+    private static final long TARGET_BYTES_PER_SECOND = 500_000_000;
+
+    private static final int MIN_WINDOW_CHUNK_COUNT = 6;
+    private static final int MAX_WINDOW_CHUNK_COUNT = 32;
+
+    /** With more keys staged since a validation, the next one checks the whole stage. */
+    private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
+
+    /** Workers sort this much within a few milliseconds of the commit. */
+    private static final int MAX_UNPREPARED_CHUNK_COUNT = 4;
+
+    /** References are sent once they stand for this many chunks. */
+    private static final int REFERENCED_CHUNKS_PER_REQUEST = 4;
+
+    /** The log does not limit the rate of references, so the stage waits for the workers after this many chunks for each partition. */
+    private static final int REFERENCED_CHUNKS_PER_WAIT = 8;
+
+    /** A throttled stage makes up for this much delay, because the chunks of all partitions fill at about the same time. */
+    private static final long MAX_THROTTLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** With many partitions and tables, the chunks are sent before they are full. */
+    private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+    private static final int UNVALIDATED_KEY_BYTES = 64;
+    private static final int RESERVATION_STEP_BYTES = 1 << 16;
+
+    private final StageClient stages;
+    private final ClusterClient cluster;
+    private final MemoryContext memory;
+    private final SequencerClient sequencer;
+    private final Supplier<Cancellation> cancellation;
+    private final long id;
+    private final int partitionCount;
+    private final int chunkBytes;
+    private final ChunkBuffers buffers;
+    /** The chunks that have left {@link #buffers}, with one element for each request that is not sent yet. */
+    private final Queue<List<ChunkData>> unsentChunks = new ArrayDeque<>();
+
+    private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final ReadSet newKeys = new ReadSet();
+    private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
+    private final Set<Integer> newKeyPartitions = new TreeSet<>();
+    /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
+    private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
+
+    private final List<ChunkReference> unsentReferences = new ArrayList<>();
+    private final Set<Integer> unverifiedPartitions = new TreeSet<>();
+    private @Nullable StagePreparation lastProgressCheck;
+    private ChangeSize size = ChangeSize.ZERO;
+    private long uncheckedReferencedBytes;
+    private volatile int chunkCount;
+    private long chunkTimestamp;
+    private long validatedTimestamp;
+    private long unpreparedBytes;
+    private long nextSendNanos;
+    private boolean inSecondPart;
+    private long peakBufferedBytes;
+    private long pendingBytes;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private long unvalidatedBytes;
+
+    private record TablePartition(int tableId, int partition) {}
+
+    private record PendingChunk(
+            SequencerRequest.AppendChunk request,
+            CompletableFuture<SequencerResponse> call,
+            long sizeBytes,
+            long sendNanos) {}
+
+    /** {@code id} is that of an open stage without chunks. */
+    public Stage(StageClient stages, long id, Supplier<Cancellation> cancellation, MemoryContext parentMemory) {
+        this.id = id;
+        this.stages = stages;
+        cluster = stages.cluster();
+        memory = parentMemory.createChild();
+        sequencer = cluster.sequencer();
+        this.cancellation = cancellation;
+        nextSendNanos = cluster.platform().getNanos();
+        partitionCount = cluster.snapshots().getSnapshot().topology().getPartitionCount();
+        chunkBytes = stages.limits().chunkBytes();
+        buffers = new ChunkBuffers(partitionCount, chunkBytes);
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    /** Returns how many chunks have been sent. Any thread may call this method. */
+    public int getChunkCount() {
+        return chunkCount;
+    }
+
+    public void add(TableUpdate update, Catalog catalog) {
+        if (update.isNewKey()) {
+            newKeys.addKey(newKeyTables.computeIfAbsent(update.tableId(), catalog::getTable), update.key());
+            newKeyPartitions.add(Topology.getPartition(update.key(), partitionCount));
+        }
+        if (validatedTimestamp != 0 && update.diff() > 0) {
+            addUnvalidatedKey(update);
+        }
+        ChunkData chunk = buffers.add(update);
+        if (chunk != null) {
+            unsentChunks.add(List.of(chunk));
+        }
+        sendChunks();
+        limitMemory();
+    }
+
+    /** Adds the result of a worker. The next validation checks the whole stage, because its keys are not known. */
+    public void addChanges(EncodedChanges changes, Catalog catalog) {
+        changes.newKeyBounds()
+                .forEach((tableId, bounds) ->
+                        newKeys.addKeyRange(newKeyTables.computeIfAbsent(tableId, catalog::getTable), bounds));
+        changes.chunks().stream()
+                .filter(chunk -> changes.newKeyBounds().containsKey(chunk.tableId()))
+                .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
+        clearUnvalidatedKeys();
+        validatedTimestamp = 0;
+        buffers.addChanges(changes, chunk -> unsentChunks.add(List.of(chunk)));
+        if (changes.reference() != null) {
+            addReference(changes.reference());
+        }
+        sendChunks();
+        limitMemory();
+    }
+
+    private void addReference(ChunkReference reference) {
+        unsentReferences.add(reference);
+        size = size.addReference(reference);
+        unverifiedPartitions.add(reference.partition());
+        if (sumReferencedBytes(unsentReferences) >= (long) REFERENCED_CHUNKS_PER_REQUEST * chunkBytes) {
+            sendReferences();
+        }
+        uncheckedReferencedBytes += reference.rows().byteCount();
+        if (uncheckedReferencedBytes >= (long) REFERENCED_CHUNKS_PER_WAIT * chunkBytes * partitionCount) {
+            uncheckedReferencedBytes = 0;
+            awaitChunks(0);
+            if (lastProgressCheck != null) {
+                lastProgressCheck.awaitWorkers(cancellation.get());
+            }
+            lastProgressCheck = startPreparation(false);
+        }
+    }
+
+    /**
+     * Appends all references, and waits until a replica of each of their partitions has derived the chunks. It must be called while the
+     * history at their timestamp is held.
+     *
+     * @throws SqlException XX001 if any replica reports a wrong checksum. The stage must then not commit.
+     */
+    public void verifyReferences(ClusterSource source) {
+        if (unverifiedPartitions.isEmpty()) {
+            return;
+        }
+        sendReferences();
+        flushChunks(0);
+        // All replicas derive their last chunks at the same time.
+        StagePreparation preparation = startPreparation(true);
+        source.checkStage(
+                WorkerProtocol.PREPARE_STAGE,
+                unverifiedPartitions,
+                partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+        unverifiedPartitions.clear();
+        unpreparedBytes = 0;
+        if (!preparation.awaitWorkers(cancellation.get())) {
+            // Its timeout has counted from before the first replica was ready.
+            startPreparation(true).awaitWorkers(cancellation.get());
+        }
+    }
+
+    private StagePreparation startPreparation(boolean includesPartialBatches) {
+        return new StagePreparation(
+                stages.workers(), new WorkerProtocol.PrepareStage(id, chunkTimestamp, null, includesPartialBatches));
+    }
+
+    private void sendReferences() {
+        if (unsentReferences.isEmpty()) {
+            return;
+        }
+        // Only the replicas of its partition spend time on a reference, so the permitted rate grows with the number of
+        // workers.
+        Topology topology = cluster.snapshots().getSnapshot().topology();
+        waitForThrottle(sumReferencedBytes(unsentReferences)
+                * topology.replicas().getFirst().size()
+                / Math.max(1, topology.listNodes(Topology.Role.WORKER).size()));
+        startRequest(List.of(), List.copyOf(unsentReferences), 0);
+        unsentReferences.clear();
+        awaitChunks(computeWindowBytes());
+    }
+
+    private static long sumReferencedBytes(List<ChunkReference> references) {
+        return references.stream()
+                .mapToLong(reference -> reference.rows().byteCount())
+                .sum();
+    }
+
+    private void limitMemory() {
+        if (buffers.getBufferedBytes() > MAX_BUFFERED_BYTES) {
+            flushChunks(0);
+        }
+        // The arrays of the buffers grow by doubling, and keep their size.
+        peakBufferedBytes = Math.max(peakBufferedBytes, buffers.getBufferedBytes());
+        long changeBytes = 3 * peakBufferedBytes + pendingBytes + unvalidatedBytes - memory.getUsedBytes();
+        if (Math.abs(changeBytes) >= RESERVATION_STEP_BYTES) {
+            memory.reserveBytes(changeBytes);
+        }
+    }
+
+    /** Returns reads that cover every key that the stage inserts. */
+    public ReadSet getNewKeyReads() {
+        return newKeys;
+    }
+
+    /** Returns the 23505 error that committing right after {@code timestamp} would cause, if any. */
+    @Nullable
+    public SqlError validateChanges(ClusterSource source, long timestamp) {
+        if (newKeyTables.isEmpty()) {
+            return null;
+        }
+        flushChunks(0);
+        for (TableDefinition table : newKeyTables.values()) {
+            Update duplicate = source.checkStage(
+                    WorkerProtocol.VALIDATE_STAGE,
+                    newKeyPartitions,
+                    partition -> new WorkerProtocol.ValidateStage(
+                            id,
+                            partition,
+                            validatedTimestamp,
+                            timestamp,
+                            chunkTimestamp,
+                            table.id(),
+                            List.copyOf(unvalidatedKeys.get(new TablePartition(table.id(), partition)))));
+            if (duplicate != null) {
+                return WriteExpansion.createUniqueViolation(table, duplicate.row());
+            }
+        }
+        validatedTimestamp = timestamp;
+        clearUnvalidatedKeys();
+        return null;
+    }
+
+    /** Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers. */
+    public void prepareCommit() {
+        flushChunks();
+        if (unpreparedBytes <= (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes) {
+            return;
+        }
+        unpreparedBytes = 0;
+        startPreparation(true).awaitWorkers(cancellation.get());
+    }
+
+    /** Makes all further updates those of a second transaction, which commits at the timestamp after the first. */
+    public void beginSecondPart() {
+        if (!inSecondPart) {
+            flushChunks(0);
+            inSecondPart = true;
+        }
+    }
+
+    public CommitRequest.StageCommit createCommit(boolean hasTwoTransactions) {
+        if (hasTwoTransactions) {
+            beginSecondPart();
+        }
+        flushChunks();
+        return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
+    }
+
+    private void clearUnvalidatedKeys() {
+        unvalidatedKeys.clear();
+        unvalidatedBytes = 0;
+    }
+
+    private void addUnvalidatedKey(TableUpdate update) {
+        unvalidatedKeys.put(
+                new TablePartition(update.tableId(), Topology.getPartition(update.key(), partitionCount)),
+                update.key());
+        unvalidatedBytes += UNVALIDATED_KEY_BYTES + update.key().getLength();
+        if (unvalidatedKeys.size() > MAX_UNVALIDATED_KEY_COUNT || unvalidatedBytes > 2L * MAX_BUFFERED_BYTES) {
+            clearUnvalidatedKeys();
+            validatedTimestamp = 0;
+        }
+    }
+
+    /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
+    private void flushChunks() {
+        flushChunks(chunkBytes / 2);
+    }
+
+    private void flushChunks(int maxBufferedBytes) {
+        if (buffers.getBufferedBytes() > maxBufferedBytes) {
+            List<ChunkData> chunks = buffers.copyChunks();
+            int chunksPerRequest = (int) Math.max(1, (long) chunkBytes * chunks.size() / buffers.getBufferedBytes());
+            buffers.clear();
+            unsentChunks.addAll(Lists.partition(chunks, chunksPerRequest));
+        }
+        sendChunks();
+        awaitChunks(0);
+    }
+
+    private void sendChunks() {
+        while (!unsentChunks.isEmpty()) {
+            long byteCount = unsentChunks.element().stream()
+                    .mapToLong(chunk -> chunk.updates().getLength())
+                    .sum();
+            waitForThrottle(byteCount);
+            startRequest(unsentChunks.element(), List.of(), byteCount);
+            unsentChunks.remove();
+            awaitChunks(computeWindowBytes());
+        }
+    }
+
+    private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
+        size = size.addChunks(chunks);
+        SequencerRequest.AppendChunk request =
+                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart, size);
+        pendingChunks.add(new PendingChunk(
+                request,
+                sequencer.startCall(request),
+                byteCount,
+                cluster.platform().getNanos()));
+        chunkCount = request.sequence() + 1;
+        unpreparedBytes += byteCount;
+        pendingBytes += byteCount;
+    }
+
+    private long computeWindowBytes() {
+        long latencyBytes = minLatencyNanos == Long.MAX_VALUE || memory.isUnderPressure()
+                ? 0
+                : TARGET_BYTES_PER_SECOND / 1000 * minLatencyNanos / TimeUnit.MILLISECONDS.toNanos(1);
+        return Math.clamp(
+                latencyBytes, (long) MIN_WINDOW_CHUNK_COUNT * chunkBytes, (long) MAX_WINDOW_CHUNK_COUNT * chunkBytes);
+    }
+
+    /** Waits until the earlier chunks have taken their time, and then accounts for {@code byteCount} further bytes. */
+    private void waitForThrottle(long byteCount) {
+        long nowNanos = cluster.platform().getNanos();
+        if (nextSendNanos - nowNanos > 0) {
+            cluster.platform().sleep(nextSendNanos - nowNanos, cancellation.get());
+        }
+        nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_THROTTLE_CREDIT_NANOS)
+                + stages.throttle().getSendNanos(byteCount, nowNanos);
+    }
+
+    /** A refusal for lack of disk space may be old, so the chunk is then sent once more. */
+    private SequencerResponse.Done finishChunk(PendingChunk chunk) {
+        try {
+            return sequencer.finishCall(chunk.call(), chunk.request(), cancellation.get());
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.DISK_FULL) {
+                throw e;
+            }
+            return sequencer.sendRequest(chunk.request(), cancellation.get());
+        }
+    }
+
+    /** A window that is not 0 has room for one chunk of any size. */
+    private void awaitChunks(long windowBytes) {
+        while (windowBytes == 0 ? !pendingChunks.isEmpty() : pendingBytes > windowBytes && pendingChunks.size() > 1) {
+            PendingChunk chunk = pendingChunks.element();
+            chunkTimestamp = Math.max(chunkTimestamp, finishChunk(chunk).timestamp());
+            pendingBytes -= pendingChunks.remove().sizeBytes();
+            minLatencyNanos = Math.min(minLatencyNanos, cluster.platform().getNanos() - chunk.sendNanos());
+        }
+    }
+}

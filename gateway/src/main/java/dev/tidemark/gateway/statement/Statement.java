@@ -1,0 +1,127 @@
+package dev.tidemark.gateway.statement;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a query or write.
+ *
+ * @param planner returns the plan for a catalog, normally from the plan cache. It is called again if the catalog changes.
+ *     The result is described with the last plan, so no call may fall between the start of an evaluation and its result.
+ * @param namedColumns returns the positions of the columns that the text names, by relation id, under the catalog last planned with
+ * @param input the rows of COPY; it may block, and throws {@link SqlException} for bad input
+ * @param hidesRowCount whether the client does not learn the row count, as for TRUNCATE
+ * @param looksUpRelations whether DDL can change its result even if {@code namedColumns} is empty
+ * @param readPosition present for a query that must not see the last buffered writes
+ * @param locking present if the statement has locking clauses whose rows are not locked yet
+ */
+public record Statement(
+        Function<Catalog, ExecutablePlan> planner,
+        Supplier<Map<Integer, Set<Integer>>> namedColumns,
+        StatementContext context,
+        @Nullable UpdateCursor input,
+        boolean hidesRowCount,
+        Digest digest,
+        boolean looksUpRelations,
+        @Nullable ReadPosition readPosition,
+        @Nullable LockingClauses locking) {
+    /** What identifies a statement in the outcome of its request id. */
+    public interface Digest {
+        /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
+        long getAsLong();
+
+        /** Returns a hash of only the user and the text. */
+        default long hashText() {
+            return getAsLong();
+        }
+
+        default String getText() {
+            return "";
+        }
+
+        /** Returns the size of the text and of what parsing and planning have derived from it. */
+        default long getRetainedBytes() {
+            return 0;
+        }
+
+        default boolean isQuery() {
+            return false;
+        }
+
+        /** Returns the types of all parameters if the planner inferred one other than text, and otherwise none. */
+        default List<Integer> listInferredOids() {
+            return List.of();
+        }
+
+        /** Returns whether the catalog, and not only the text, may decide the names of the result columns. */
+        default boolean mayExpandColumns() {
+            return false;
+        }
+
+        /** Returns a hash of the names of the result columns in the last plan, or 0 if there are none. */
+        default long hashColumnNames() {
+            return 0;
+        }
+    }
+
+    /** Creates a statement that sees all earlier writes. */
+    public Statement(
+            Function<Catalog, ExecutablePlan> planner,
+            Supplier<Map<Integer, Set<Integer>>> namedColumns,
+            StatementContext context,
+            @Nullable UpdateCursor input,
+            boolean hidesRowCount,
+            Digest digest) {
+        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null, null);
+    }
+
+    /** Creates a statement of the system, which no client resubmits. */
+    public Statement(
+            Function<Catalog, ExecutablePlan> planner, StatementContext context, @Nullable UpdateCursor input) {
+        this(planner, Map::of, context, input, false, () -> 0);
+    }
+
+    /** Returns the timestamp of the committed rows that the statement reads, in a transaction with {@code snapshotTimestamp}. */
+    public long selectReadTimestamp(long snapshotTimestamp) {
+        return readPosition != null && readPosition.commitTimestamp() > snapshotTimestamp
+                ? readPosition.commitTimestamp() - 1
+                : snapshotTimestamp;
+    }
+
+    /** Returns the statement as planned under {@code catalog}, or as one that fails with its planning error. */
+    public LiveStatement createLive(Catalog catalog) {
+        try {
+            return LiveStatement.create(planner.apply(catalog), context, input);
+        } catch (SqlException e) {
+            return LiveStatement.createFailed(e.getError());
+        }
+    }
+
+    public Statement withReadPosition(ReadPosition position) {
+        return new Statement(
+                planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position, locking);
+    }
+
+    public Statement withLocking(StatementContext newContext, @Nullable LockingClauses clauses) {
+        return new Statement(
+                planner,
+                namedColumns,
+                newContext,
+                input,
+                hidesRowCount,
+                digest,
+                looksUpRelations,
+                readPosition,
+                clauses);
+    }
+}

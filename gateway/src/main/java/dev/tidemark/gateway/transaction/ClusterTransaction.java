@@ -1,0 +1,183 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.cluster.ClusterSnapshot;
+import dev.tidemark.gateway.outcome.OutcomeReplay;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.Progress;
+import dev.tidemark.gateway.statement.ReadPosition;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Transaction} on the cluster. Its first write selects whether the writes run, or repeat a submission that has committed under
+ * their request id. In that case its queries see the committed state.
+ */
+public final class ClusterTransaction implements Transaction {
+    private final TransactionState state;
+    private final TransactionSnapshot snapshot;
+    private final SnapshotQueries queries;
+    private final LiveWrites liveWrites;
+    private Writes writes;
+
+    /** The id for which {@link #writes} was selected. */
+    private TransactionId.@Nullable Request selectedId;
+
+    public ClusterTransaction(TransactionState state) {
+        this.state = state;
+        snapshot = new TransactionSnapshot(state);
+        queries = new SnapshotQueries(state, snapshot);
+        liveWrites = new LiveWrites(state, snapshot);
+        writes = liveWrites;
+    }
+
+    /** The id can change only while there is no write, as when ROLLBACK TO SAVEPOINT has undone its assignment. */
+    private Writes selectWrites(WriteOptions options, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        if (isSelectedForOtherId(options.requestId())) {
+            writes = liveWrites;
+            selectedId = null;
+            if (options.requestId() instanceof TransactionId.Request id) {
+                snapshot.throwIfFailed();
+                // At the snapshot, the writes either are replayed or meet no row of another submission.
+                writes = Objects.requireNonNullElse(
+                        findReplay(id, state.takeSnapshot(), options.unorderedWrites()), liveWrites);
+                selectedId = id;
+            }
+        }
+        return writes;
+    }
+
+    private boolean isSelectedForOtherId(@Nullable TransactionId id) {
+        return writes.getWriteCount() == 0 && !Objects.equals(id, selectedId);
+    }
+
+    private @Nullable ReplayedWrites findReplay(
+            TransactionId.Request id, ClusterSnapshot clusterSnapshot, List<UndoneWrite> unorderedWrites) {
+        Outcome outcome = state.getServices().outcomes().findCommitted(id, clusterSnapshot, state.getCancellation());
+        if (outcome == null) {
+            return null;
+        }
+        OutcomeReplay replay = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
+        replay.expectEarlierWrites(
+                unorderedWrites.stream().filter(UndoneWrite::isOfEarlierBlock).count());
+        return new ReplayedWrites(state, replay);
+    }
+
+    @Override
+    public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
+        return queries.executeQuery(statement, cancellation);
+    }
+
+    @Override
+    public ReadPosition.RetainedSource retainSource(Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        return queries.retainSource();
+    }
+
+    @Override
+    public Statement lockRows(Statement statement, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        return new LockAcquisition(snapshot, queries, state.getLocks(), statement, getReadTimestamp() == 0).lockRows();
+    }
+
+    @Override
+    public void releaseLocks() {
+        state.releaseLocks();
+    }
+
+    @Override
+    public void recordPlanningError(
+            SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        snapshot.recordPlanningError(error, planner, mayRetain);
+    }
+
+    @Override
+    public boolean retainsStatement(Function<Catalog, ?> planner) {
+        return snapshot.findEvaluator() instanceof StepEvaluator evaluator && evaluator.retainsStatement(planner);
+    }
+
+    @Override
+    public void prefetchKeys(List<Statement> statements, WriteOptions options, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        writes.prefetchKeys(statements, options);
+    }
+
+    @Override
+    public boolean tryEvaluateLastStatements(
+            List<Statement> statements, WriteOptions options, Cancellation cancellation) {
+        return selectWrites(options, cancellation).tryEvaluateLastStatements(statements, options);
+    }
+
+    @Override
+    public StatementResult bufferWrite(Statement statement, WriteOptions options, Cancellation cancellation) {
+        return selectWrites(options, cancellation).bufferWrite(statement, options);
+    }
+
+    @Override
+    public void rollBackTo(int writeCount) {
+        writes.rollBackTo(writeCount);
+    }
+
+    @Override
+    public List<UndoneWrite> undoAllWrites() {
+        return writes.undoAllWrites();
+    }
+
+    @Override
+    public @Nullable DdlCommit findDdlCommit() {
+        return writes instanceof DdlCommit commit ? commit : null;
+    }
+
+    /** Statements that arrive with their commit need no selection, because its rounds read their outcomes. */
+    @Override
+    public CommitReport commit(
+            List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        PendingTransaction first = transactions.getFirst();
+        writes = isSelectedForOtherId(first.id()) ? liveWrites : writes;
+        CommitReport report = writes.commit(transactions, unorderedWrites);
+        // They may differ from the outcome because they repeat a block that failed in the pipeline of its COMMIT.
+        if (writes == liveWrites
+                && writes.getWriteCount() == 0
+                && report.timestamps().isEmpty()
+                && report.error() instanceof SqlError error
+                && error.state() == SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS
+                && first.id() instanceof TransactionId.Request id
+                && findReplay(id, state.refreshSnapshot(), unorderedWrites) instanceof ReplayedWrites replayed
+                && replayed.expectsFailure(first.statements())) {
+            writes = replayed;
+            return replayed.commit(transactions, unorderedWrites);
+        }
+        return report;
+    }
+
+    @Override
+    public Progress getProgress() {
+        return state.getProgress();
+    }
+
+    @Override
+    public long getReadTimestamp() {
+        return state.getReadTimestamp();
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+        state.close();
+    }
+}

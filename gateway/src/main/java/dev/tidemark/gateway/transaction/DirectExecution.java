@@ -1,0 +1,95 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.read.ReplanningCursor;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.Progress;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One query, or one commit of statements that have not been answered. Neither has a result to validate, so it needs no {@link Transaction}. */
+public record DirectExecution(TransactionState state) implements ClusterExecution {
+    /** Returns the result of a resubmitted query, whose outcome lacks its rows, on the committed state. It starts at the first read. */
+    static StatementResult repeatQuery(TransactionState resubmitted, Statement query) {
+        ClusterExecution execution =
+                new DirectExecution(new TransactionState(resubmitted.getServices(), resubmitted.getOptions()));
+        Cancellation cancellation = resubmitted.getCancellation();
+        return new StatementResult(
+                0,
+                Cursors.withCloseAction(
+                        Cursors.defer(Cursors.EMPTY, () -> execution.executeQuery(query, cancellation)),
+                        execution::close));
+    }
+
+    @Override
+    public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        return ReplanningCursor.open(state.getCluster().snapshots(), statement, cancellation, isRestart -> {
+            if (isRestart) {
+                // Its names may have other meanings now, and no other statement shares the snapshot.
+                state.releaseSnapshot();
+            }
+            return openQuery(statement);
+        });
+    }
+
+    private UpdateCursor openQuery(Statement statement) {
+        Catalog knownCatalog = state.getLatestSnapshot().catalog();
+        ExecutablePlan knownPlan = statement.planner().apply(knownCatalog);
+        Catalog catalog = knownPlan.readsTables() ? state.takeSnapshot().catalog() : knownCatalog;
+        ExecutablePlan plan =
+                catalog == knownCatalog ? knownPlan : statement.planner().apply(catalog);
+        if (state.getOptions().asOfTimestamp() != null) {
+            state.checkNames(statement, catalog);
+        }
+        state.setCatalog(catalog);
+        Supplier<UpdateCursor> opener = () -> state.openCursor(plan, statement, state.getSource(), null);
+        // A reader of one replica must see that replica's own rows.
+        return !plan.readsTables() || state.getOptions().replicaIndex() != null
+                ? opener.get()
+                : state.getServices()
+                        .workers()
+                        .caches()
+                        .queries()
+                        .openQuery(
+                                plan,
+                                statement.context().parameters(),
+                                getReadTimestamp(),
+                                state.getCancellation(),
+                                opener);
+    }
+
+    @Override
+    public CommitReport commit(
+            List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        try {
+            return new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(null);
+        } finally {
+            state.releaseLocks();
+        }
+    }
+
+    @Override
+    public Progress getProgress() {
+        return state.getProgress();
+    }
+
+    @Override
+    public long getReadTimestamp() {
+        return state.getReadTimestamp();
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+}

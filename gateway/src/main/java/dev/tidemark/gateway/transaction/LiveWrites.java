@@ -1,0 +1,184 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReceivedResult;
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.statement.CatalogChange;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.Results;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.RetiredNames;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the writes of a transaction at its snapshot, and commits them. */
+final class LiveWrites implements Writes, Transaction.DdlCommit {
+    private final TransactionState state;
+    private final TransactionSnapshot snapshot;
+    private final StepList steps;
+
+    /** Whether the commit may find a duplicate key that already was one at the snapshot. */
+    private boolean hasUncheckedKeys;
+
+    LiveWrites(TransactionState state, TransactionSnapshot snapshot) {
+        this.state = state;
+        this.snapshot = snapshot;
+        steps = snapshot.getSteps();
+    }
+
+    @Override
+    public int getWriteCount() {
+        return steps.getWriteCount();
+    }
+
+    private StepEvaluator openEvaluator(WriteOptions options) {
+        StepEvaluator evaluator = snapshot.openEvaluator();
+        if (options.mode() == WriteOptions.Mode.SPLIT_PIPELINE) {
+            evaluator.getLiveTransaction().enableSpilling();
+        }
+        return evaluator;
+    }
+
+    @Override
+    public void prefetchKeys(List<Statement> statements, WriteOptions options) {
+        openEvaluator(options);
+        snapshot.openAnsweredEvaluator().prefetchStatements(statements);
+    }
+
+    @Override
+    public boolean tryEvaluateLastStatements(List<Statement> statements, WriteOptions options) {
+        if (statements.stream().anyMatch(statement -> statement.input() != null)) {
+            return false;
+        }
+        prefetchKeys(statements, options);
+        return snapshot.tryEvaluatePending(evaluator -> {
+            LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+            for (int index = steps.getAnsweredCount(), endIndex = index + statements.size();
+                    index < endIndex && liveTransaction.getError() == null;
+                    index++) {
+                // Checking the keys of a stage removes the later steps.
+                if (index == steps.getSize()) {
+                    evaluator.addStep(new Step.Pending(statements.get(index - steps.getAnsweredCount())));
+                }
+                liveTransaction.evaluateRemovably();
+                hasUncheckedKeys |= liveTransaction.getError() == null && !evaluator.checkStagedKeys(index);
+            }
+        });
+    }
+
+    @Override
+    public StatementResult bufferWrite(Statement statement, WriteOptions options) {
+        try {
+            StepEvaluator evaluator = openEvaluator(options);
+            int index = steps.getAnsweredCount();
+            boolean areKeysChecked = snapshot.evaluateNext(statement, () -> evaluateWrite(evaluator, index));
+            hasUncheckedKeys |= !areKeysChecked;
+            LiveStatement write = evaluator.getLiveTransaction().getStatements().get(index);
+            if (write.readsTables() || (options.mode() == WriteOptions.Mode.ATOMIC && areKeysChecked)) {
+                write.markReceived();
+            }
+            steps.answerWrite(write.getRowCount());
+            return Results.copyResult(write, evaluator.getLiveTransaction().isStaged());
+        } catch (SqlException e) {
+            // The digest of a COPY receives the rest of its data, which follows an invalid row but not a CopyFail.
+            boolean isReplayable = statement.input() == null
+                    ? !e.getState().isRetryable()
+                    : e.getState().isDataError();
+            if (options.requestId() != null
+                    && isReplayable
+                    && !state.getCancellation().isCancelled()) {
+                steps.recordFailedWrite(statement, e.getError());
+            }
+            throw e;
+        }
+    }
+
+    /** Returns whether the keys of the write at {@code index} are checked. */
+    private boolean evaluateWrite(StepEvaluator evaluator, int index) {
+        LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+        LiveStatement write = liveTransaction.getStatements().get(index);
+        Statement statement = steps.getStatement(index);
+        if (write.readsTables()) {
+            state.checkNames(statement, liveTransaction.getCatalog());
+        }
+        if (!statement.hidesRowCount()) {
+            write.enableDigest();
+        }
+        liveTransaction.evaluateUpTo(index + 1);
+        if (liveTransaction.getError() == null) {
+            state.getLimits().memory().checkRetention();
+        }
+        boolean areKeysChecked = evaluator.checkStagedKeys(index);
+        if (liveTransaction.getError() != null
+                && write.getFixedError() == null
+                && write.getTargetTable() instanceof TableDefinition table) {
+            // A blind write depends on the rows of the snapshot only if it collides with one.
+            RetiredNames.checkUnchangedSince(
+                    liveTransaction.getCatalog(),
+                    Map.of(table.id(), Set.of()),
+                    state.getReadTimestamp(),
+                    SqlState.SERIALIZATION_FAILURE);
+        }
+        return areKeysChecked;
+    }
+
+    @Override
+    public void rollBackTo(int writeCount) {
+        snapshot.rollBackTo(writeCount);
+    }
+
+    @Override
+    public List<UndoneWrite> undoAllWrites() {
+        return steps.undoWrites(0);
+    }
+
+    @Override
+    public CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
+        PendingTransaction first = transactions.getFirst();
+        snapshot.checkMayCommit();
+        // A block whose writes all failed needs an outcome, so that a resubmission of its chain takes the same path.
+        if (steps.getAnsweredCount() == 0
+                && first.statements().isEmpty()
+                && first.id() instanceof TransactionId.Session
+                && state.findLocks() == null) {
+            return CommitReport.EMPTY;
+        }
+        boolean hasSucceededAtSnapshot =
+                snapshot.getPhase() == TransactionSnapshot.Phase.EVALUATED && !hasUncheckedKeys;
+        CommitReport report = steps.removeValidatedResults(
+                new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(snapshot.takeEvaluator()));
+        if (hasSucceededAtSnapshot && report.errorTimestamp() != 0) {
+            // Only a concurrent write can have caused the error, and no savepoint is left to handle it.
+            report.results().forEach(result -> result.rows().close());
+            throw ReceivedResult.CONFLICT.toException();
+        }
+        if (report.error() != null && report.timestamps().isEmpty() && first.id() instanceof TransactionId.Request) {
+            steps.recordFailedCommit(first.statements(), report.results(), report.error());
+        }
+        return report;
+    }
+
+    @Override
+    public @Nullable CommitReport commitWithDdl(
+            TransactionId id, List<UndoneWrite> unorderedWrites, CatalogChange change, Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        snapshot.checkMayCommit();
+        steps.setUnorderedWrites(unorderedWrites);
+        CommitReport report = CatalogCommit.commitAfterWrites(state, snapshot.awaitDdl(), id, change);
+        if (report == null) {
+            return null;
+        }
+        snapshot.close();
+        return steps.removeValidatedResults(report);
+    }
+}

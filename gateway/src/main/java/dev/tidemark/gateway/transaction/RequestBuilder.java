@@ -1,0 +1,181 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.change.Effect;
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.ResultBudget;
+import dev.tidemark.commit.change.TableChanges;
+import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.change.WriteStrategy;
+import dev.tidemark.commit.protocol.CarriedReads;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.commit.protocol.CommitRequest.Folding;
+import dev.tidemark.commit.protocol.CommitRequest.Selection;
+import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.Program;
+import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the current state of a {@link StepEvaluator} as a commit request. */
+final class RequestBuilder {
+    private RequestBuilder() {}
+
+    /** {@code needsUpload} tells whether to send a plan itself, and not only its digest. */
+    static CommitRequest build(
+            StepEvaluator evaluator,
+            long arrivalTimestamp,
+            List<Boundary> boundaries,
+            @Nullable Catalog newCatalog,
+            CommitRequest.@Nullable ReservationRequest reservation,
+            @Nullable QueueHead head,
+            Map<ReadSpec, QueueHead.Refill> refills,
+            @Nullable RowLocks locks,
+            Predicate<PlanDigest> needsUpload) {
+        LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+        List<@Nullable Selection> selections = findSelections(liveTransaction);
+        Folding folding = selections != null ? Folding.BY_ROW : chooseFolding(liveTransaction);
+        int statementCount = liveTransaction.getSucceededCount() + (liveTransaction.getError() == null ? 0 : 1);
+        List<StatementRequest> statements = new ArrayList<>(statementCount);
+        Map<PlanDigest, Bytes> plans = new HashMap<>();
+        ResultBudget resultBudget = new ResultBudget();
+        for (LiveStatement statement : liveTransaction.getStatements().subList(0, statementCount)) {
+            ExecutablePlan plan = folding != Folding.NONE && statement.readsTables() ? statement.getPlan() : null;
+            if (plan != null && needsUpload.test(plan.getDigest())) {
+                plans.put(plan.getDigest(), plan.getEncoded());
+            }
+            Effect effect = liveTransaction.isStaged()
+                    ? new Effect(List.of(), statement.createStagedOutput(resultBudget))
+                    : findEffect(statement, statements.size() < liveTransaction.getSucceededCount());
+            statements.add(new StatementRequest(
+                    plan == null
+                            ? null
+                            : new Program(
+                                            plan.getDigest(),
+                                            statement.getContext().retainSettings(plan.getSettingNames()),
+                                            statement.copySequenceValues())
+                                    .encode(),
+                    effect == null ? null : EncodedEffect.encode(effect),
+                    selections == null ? null : selections.get(statements.size()),
+                    statement.getReceived()));
+        }
+        return new CommitRequest(
+                liveTransaction.getTimestamp(),
+                liveTransaction.getCatalog().version(),
+                arrivalTimestamp,
+                describeReads(evaluator, folding, head, refills),
+                statements,
+                plans.isEmpty() ? Map.of() : plans,
+                liveTransaction.getError(),
+                CommitRequest.TransactionEnd.encode(boundaries, liveTransaction.isStaged()),
+                liveTransaction.isStaged() ? evaluator.openStage().createCommit(boundaries.size() > 1) : null,
+                newCatalog,
+                reservation,
+                locks);
+    }
+
+    /** Returns whether the sequencer can correct the change set from the new updates alone, once it is staged. */
+    static boolean isLinear(LiveTransaction liveTransaction) {
+        if (liveTransaction.getStatements().size() != 1) {
+            return false;
+        }
+        LiveStatement statement = liveTransaction.getStatements().getFirst();
+        ExecutablePlan plan = statement.getPlan();
+        return plan != null
+                && plan.getWriteStrategy() instanceof WriteStrategy.Linear
+                && !statement.insertsKeys()
+                && !statement.isDiscarded();
+    }
+
+    private static Folding chooseFolding(LiveTransaction liveTransaction) {
+        if (liveTransaction.isSmall()) {
+            return Folding.REEVALUATE;
+        }
+        return liveTransaction.isStaged() && isLinear(liveTransaction) ? Folding.LINEAR : Folding.NONE;
+    }
+
+    private static CommitRequest.Reads describeReads(
+            StepEvaluator evaluator,
+            Folding folding,
+            @Nullable QueueHead head,
+            Map<ReadSpec, QueueHead.Refill> refills) {
+        LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+        List<ReadSpec> validated = liveTransaction.listStreamedReads();
+        if (liveTransaction.isSmall()) {
+            return new CommitRequest.Reads(
+                    folding,
+                    CarriedReads.encode(liveTransaction.getCarriedReads(), liveTransaction.getCatalog()),
+                    List.of(),
+                    validated,
+                    head,
+                    refills);
+        }
+
+        return new CommitRequest.Reads(
+                folding, CarriedReads.EMPTY, evaluator.collectStatementReads().toSpecs(), validated);
+    }
+
+    /** Returns the selection of each statement, which is null for a blind one, or null unless all can be folded by row. */
+    private static @Nullable List<@Nullable Selection> findSelections(LiveTransaction liveTransaction) {
+        if (!liveTransaction.isSmall() || liveTransaction.getError() != null) {
+            return null;
+        }
+        List<@Nullable Selection> selections = new ArrayList<>();
+        for (LiveStatement statement : liveTransaction.getStatements()) {
+            Selection selection =
+                    statement.readsTables() ? findSelection(statement, liveTransaction.getCatalog()) : null;
+            if (selection == null && statement.readsTables()) {
+                return null;
+            }
+            selections.add(selection);
+        }
+        return selections;
+    }
+
+    private static @Nullable Selection findSelection(LiveStatement statement, Catalog catalog) {
+        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
+        boolean isSingleScan = statement.isDiscarded() && plan.isSingleScanQuery();
+        if (!(plan.getWriteStrategy() instanceof WriteStrategy.InPlace || isSingleScan)
+                || statement.insertsKeys()
+                || statement.hasReceivedError()) {
+            return null;
+        }
+        List<TableChanges> changes = statement.getEffect().changes();
+        List<ReadSpec> reads = statement.getInitialReads();
+        // The changes of a second table are those of a unique constraint.
+        if (changes.size() > 1 || reads.size() != 1) {
+            return null;
+        }
+        TableDefinition table = catalog.getTable(reads.getFirst().tableId());
+        Set<Bytes> keys = Updates.findPrimaryKeys(reads.getFirst(), table);
+        if (keys != null && keys.size() == 1) {
+            return new Selection.ByKey(table.id(), keys.iterator().next());
+        }
+        int changeCount = changes.isEmpty() ? 0 : changes.getFirst().changes().size();
+        return changeCount == statement.getRowCount() || statement.isDiscarded()
+                ? new Selection.ByCondition(table.id(), reads.getFirst().condition())
+                : null;
+    }
+
+    private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded) {
+        // A blind statement whose key is taken keeps its effect, because the key may be free by the time of the commit.
+        return hasSucceeded || (!statement.readsTables() && statement.getFixedError() == null)
+                ? statement.getEffect()
+                : null;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.protocol.CommitRequest.ReservationRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the reservations that one round asks for. One that times out delays other commits for no gain, and uses up the
+ * share of its tables, so the timeout follows the duration of the last catch-up. Not thread-safe.
+ */
+final class ReservationPolicy {
+    private static final long MIN_TIMEOUT_MICROS = 20_000;
+    private static final int MAX_GRANTED_COUNT = 24;
+
+    /** A reservation must last through a catch-up, and the time of one call to the sequencer. Both vary. */
+    private static final int CATCH_UP_FACTOR = 3;
+
+    private static final int CALL_FACTOR = 2;
+
+    /** After this many attempts without a reservation, a slow catch-up is taken to be permanent. */
+    private static final int MAX_SKIPPED_COUNT = 8;
+
+    /** A large transaction fails after this many consecutive catch-ups that outlast the longest reservation and do not get shorter, if one of them had one. */
+    private static final int MAX_SLOW_COUNT = 12;
+
+    /** A catch-up below this share of the first counted one's duration restarts that count. */
+    private static final double CONVERGING_RATIO = 0.9;
+
+    /** After this many requests with an outdated catalog, the round asks to defer other DDL. */
+    private static final int MAX_UNRESERVED_CATALOG_MISMATCH_COUNT = 2;
+
+    private final long ownerId;
+
+    /** The shortest call to the sequencer so far, because a deferred one says nothing about the log's latency; or 0. */
+    private long callMicros;
+
+    private int grantedCount;
+    private int skippedCount;
+    private int slowCount;
+    private long firstSlowMicros;
+    private int catalogMismatchCount;
+    private boolean hasOutlastedReservation;
+    private boolean isReserved;
+
+    ReservationPolicy(long ownerId) {
+        this.ownerId = ownerId;
+    }
+
+    /** Returns whether the longest reservation safely outlasts a large transaction's catch-up of {@code catchUpNanos}. */
+    static boolean fitsReservation(long catchUpNanos) {
+        return CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos) <= ReservationRequest.MAX_TIMEOUT_MICROS;
+    }
+
+    /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
+    ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
+        long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
+        boolean isSlow = !isSmall && catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS;
+        if (slowCount == 0 || catchUpMicros < CONVERGING_RATIO * firstSlowMicros) {
+            slowCount = 0;
+            firstSlowMicros = catchUpMicros;
+        }
+        slowCount = isSlow ? slowCount + 1 : 0;
+        hasOutlastedReservation = isSlow && (hasOutlastedReservation || isReserved);
+        isReserved = false;
+        long neededMicros = CATCH_UP_FACTOR * catchUpMicros;
+        boolean hasReachedSkipLimit = skippedCount >= MAX_SKIPPED_COUNT;
+        // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
+        if ((isSmall ? catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS : !fitsReservation(catchUpNanos))
+                && !hasReachedSkipLimit) {
+            return new ReservationRequest(ownerId, 0, false, 0);
+        }
+        return new ReservationRequest(
+                ownerId,
+                (MIN_TIMEOUT_MICROS << grantedCount) + neededMicros + CALL_FACTOR * callMicros,
+                hasReachedSkipLimit,
+                0);
+    }
+
+    /** Returns {@code terms}, with a reservation of the catalog if DDL keeps preceding the round's requests. */
+    @Nullable
+    ReservationRequest addCatalogTimeout(@Nullable ReservationRequest terms) {
+        int doublingCount = catalogMismatchCount - MAX_UNRESERVED_CATALOG_MISMATCH_COUNT;
+        if (doublingCount < 0) {
+            return terms;
+        }
+        long timeoutMicros = MIN_TIMEOUT_MICROS << Math.min(doublingCount, MAX_GRANTED_COUNT);
+        return terms == null
+                ? new ReservationRequest(ownerId, 0, false, timeoutMicros)
+                : new ReservationRequest(ownerId, terms.timeoutMicros(), terms.evenIfFarBehind(), timeoutMicros);
+    }
+
+    void recordCatalogMismatch() {
+        catalogMismatchCount++;
+    }
+
+    /** Notes the {@code mismatch} that a call returned after {@code callNanos}. */
+    void recordMismatch(SequencerResponse.Mismatch mismatch, long callNanos) {
+        long micros = TimeUnit.NANOSECONDS.toMicros(callNanos);
+        callMicros = callMicros == 0 ? micros : Math.min(callMicros, micros);
+        isReserved = mismatch.reserved();
+        if (isReserved) {
+            grantedCount++;
+            skippedCount = 0;
+        } else if (mismatch.retryDelayMicros() == 0) {
+            skippedCount++;
+        }
+    }
+
+    /** Returns whether the round has had so many reservations or slow catch-ups that it must fail. */
+    boolean isExhausted() {
+        return grantedCount > MAX_GRANTED_COUNT || (hasOutlastedReservation && slowCount >= MAX_SLOW_COUNT);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.gateway.statement.CatalogChange;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.ReadPosition;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot and buffered writes, for statements whose results the client receives before the commit. Queries see those writes. The commit
+ * fails with 40001 unless each statement gives the same result or data-dependent error at its timestamp, even one that is rolled back by then.
+ * Nothing is visible to others before the commit; closing without it rolls back. A cursor may outlive the commit.
+ */
+public interface Transaction extends ClusterExecution {
+    /** Returns the current state for a query that may start after the commit, or null if the transaction cannot keep it. */
+    default ReadPosition.@Nullable RetainedSource retainSource(Cancellation cancellation) {
+        return null;
+    }
+
+    /** Reads in one round what {@code statements} will certainly read, before the caller runs each of them in order. */
+    default void prefetchKeys(List<Statement> statements, WriteOptions options, Cancellation cancellation) {}
+
+    /** Evaluates and buffers a write, and throws its error, if any. */
+    StatementResult bufferWrite(Statement statement, WriteOptions options, Cancellation cancellation);
+
+    /**
+     * Evaluates {@code statements} at the snapshot without answering them. After true, the next call must be the {@link #commit} with
+     * these statements, which gives 40001 if one of them fails at its timestamp.
+     *
+     * @return false, with the transaction as before, if the caller must answer them before the commit, as when one fails
+     */
+    default boolean tryEvaluateLastStatements(
+            List<Statement> statements, WriteOptions options, Cancellation cancellation) {
+        return false;
+    }
+
+    /**
+     * Locks the rows of the {@linkplain Statement#locking locking clauses} of {@code statement}, which is answered next. It may wait, and
+     * may move the snapshot forward. The commit fails with 40001 if one of the rows has changed.
+     *
+     * @return the statement to run, which omits the rows that were skipped
+     */
+    Statement lockRows(Statement statement, Cancellation cancellation);
+
+    /** Releases the row locks of a transaction that has ended, before its cursors are closed. */
+    void releaseLocks();
+
+    /**
+     * Makes the commit fail with 40001 unless {@code planner} still fails with {@code error}, which the client has received.
+     *
+     * @param mayRetain whether there is memory to keep {@code planner}. Otherwise any later DDL fails the commit.
+     */
+    void recordPlanningError(
+            SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation);
+
+    /** Returns whether the statement of {@code planner}, which has just run or failed, is kept so that the commit can validate it. */
+    default boolean retainsStatement(Function<Catalog, ?> planner) {
+        return false;
+    }
+
+    /** Undoes all but the first {@code writeCount} buffered writes. */
+    void rollBackTo(int writeCount);
+
+    /** Returns every write that {@link #bufferWrite} or a failed {@link #commit} has evaluated, as undone. The transaction must not commit afterwards. */
+    default List<UndoneWrite> undoAllWrites() {
+        return List.of();
+    }
+
+    /** Returns what commits the buffered writes together with DDL, or null if they can only commit by themselves, as when they are a resubmission. */
+    default @Nullable DdlCommit findDdlCommit() {
+        return null;
+    }
+
+    /** The commit of buffered blind writes and of the DDL statement after them. */
+    interface DdlCommit {
+        /**
+         * Commits the writes under {@code id} and, at the next timestamp, {@code change}; or neither. It throws as {@link ClusterExecution#commit} does.
+         *
+         * @return null if {@code change} must be repeated on a later catalog. The writes can then still commit, with DDL or without.
+         */
+        @Nullable
+        CommitReport commitWithDdl(
+                TransactionId id, List<UndoneWrite> unorderedWrites, CatalogChange change, Cancellation cancellation);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.core.Row;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one transaction.
+ *
+ * @param asOfTimestamp the snapshot to read at, or null for the latest
+ * @param replicaIndex the only replica of each partition to read from, or null for any
+ * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
+ * @param systemRelations computes the rows of a system relation from its name and arguments
+ * @param leaseWaitRunner runs a wait for a {@linkplain JoinedRowLease lease} without the permit of the session; absent if the transaction
+ *     belongs to no session, and then takes no lease
+ */
+public record TransactionOptions(
+        @Nullable Long asOfTimestamp,
+        @Nullable Integer replicaIndex,
+        long lastCommitTimestamp,
+
+        BiFunction<String, Row, List<Row>> systemRelations,
+        @Nullable Consumer<Runnable> leaseWaitRunner) {
+    /** Creates the options of a transaction that belongs to no session. */
+    public TransactionOptions(
+            @Nullable Long asOfTimestamp,
+            @Nullable Integer replicaIndex,
+            long lastCommitTimestamp,
+            BiFunction<String, Row, List<Row>> systemRelations) {
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tidemark.gateway.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.gateway.cluster.Platform;
+import dev.tidemark.transport.NodeAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplicaChooserTest {
+    private static final List<Integer> REPLICAS = List.of(8, 9, 7);
+    private static final Topology SEPARATE_HOSTS = createTopology(nodeId -> "host" + nodeId);
+
+    @Test
+    void gatewaysOnSeparateHostsEachUseOneReplicaAndLoadAllEvenly() {
+        assertThat(IntStream.rangeClosed(1, 6)
+                        .boxed()
+                        .flatMap(nodeId -> collectChoices(nodeId, SEPARATE_HOSTS, Set.of()).stream()))
+                .containsExactlyInAnyOrder(7, 7, 8, 8, 9, 9);
+        assertThat(collectChoices(8, SEPARATE_HOSTS, Set.of())).containsExactly(8);
+    }
+
+    @Test
+    void hedgesUseBothOtherReplicas() {
+        assertThat(collectChoices(1, SEPARATE_HOSTS, Set.of(7))).containsExactlyInAnyOrder(8, 9);
+    }
+
+    @Test
+    void gatewaysOnOneHostUseEveryReplica() {
+        assertThat(collectChoices(1, createTopology(_ -> "host"), Set.of())).containsExactlyInAnyOrder(7, 8, 9);
+    }
+
+    @Test
+    void aSilentReplicaIsOnlyProbedUntilItAnswersInTime() {
+        AtomicLong nowNanos = new AtomicLong();
+        ReplicaChooser chooser = new ReplicaChooser(8, createPlatform(nowNanos));
+        long hedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(400);
+        chooser.markSuspect(8);
+        assertThat(chooser.claimProbe(8)).isFalse();
+
+        nowNanos.set(100 * ReplicaChooser.PROBE_INTERVAL_NANOS);
+        assertThat(List.of(chooser.claimProbe(8), chooser.claimProbe(8), chooser.claimProbe(7)))
+                .containsExactly(true, false, false);
+        chooser.recordAnswer(8, hedgeDelayNanos, hedgeDelayNanos);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(), 0, true))
+                .isNotEqualTo(8);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(7, 9), 0, true))
+                .isEqualTo(8);
+
+        chooser.recordAnswer(8, hedgeDelayNanos - 1, hedgeDelayNanos);
+        assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(), 0, true))
+                .isEqualTo(8);
+    }
+
+    private static Platform createPlatform(AtomicLong nowNanos) {
+        return new Platform() {
+            @Override
+            public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+                cancellation.await(future);
+            }
+
+            @Override
+            public long getNanos() {
+                return nowNanos.get();
+            }
+
+            @Override
+            public void sleep(long nanos, Cancellation cancellation) {
+                nowNanos.addAndGet(nanos);
+            }
+
+            @Override
+            public long generateRandom() {
+                return 0;
+            }
+
+            @Override
+            public void runInBackground(Runnable task) {
+                task.run();
+            }
+        };
+    }
+
+    private static Set<Integer> collectChoices(int nodeId, Topology topology, Set<Integer> excludedNodeIds) {
+        ReplicaChooser chooser = new ReplicaChooser(nodeId, Platform.SYSTEM);
+        return IntStream.range(0, 100)
+                .mapToObj(rotation -> chooser.chooseReplica(topology, REPLICAS, excludedNodeIds, rotation, true))
+                .collect(Collectors.toSet());
+    }
+
+    private static Topology createTopology(IntFunction<String> hostFunction) {
+        return new Topology(
+                1,
+                IntStream.rangeClosed(1, 9)
+                        .mapToObj(nodeId -> new Topology.Node(
+                                nodeId,
+                                new NodeAddress(hostFunction.apply(nodeId), nodeId),
+                                Set.of(Topology.Role.GATEWAY, Topology.Role.WORKER)))
+                        .collect(Collectors.toMap(Topology.Node::id, node -> node)),
+                List.of(REPLICAS));
+    }
+}

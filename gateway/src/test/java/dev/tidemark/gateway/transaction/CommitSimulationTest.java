@@ -1,0 +1,206 @@
+package dev.tidemark.gateway.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.ReceivedResult;
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.LockRequest;
+import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.gateway.view.SimulatedMaintainer;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs real coordinators and the real sequencer under a seeded schedule of faults. The store checks every entry, the
+ * history must equal a serial replay, and after the faults end every transaction must finish.
+ *
+ * <p>{@code -Dsimulation.seed=N} replays one seed, and {@code -Dsimulation.seeds=N} sets how many run.
+ */
+class CommitSimulationTest {
+    private static final int CLIENT_COUNT = 5;
+    private static final int FAULTY_TRANSACTION_COUNT = 8;
+    private static final int HEALED_TRANSACTION_COUNT = 3;
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    @Test
+    void historiesAreSerializableAndMakeProgress() {
+        Long onlySeed = Long.getLong("simulation.seed");
+        LongStream seeds = onlySeed != null
+                ? LongStream.of(onlySeed)
+                : LongStream.range(0, Long.getLong("simulation.seeds", 2_000));
+        List<SequencerMetrics> metrics = seeds.parallel()
+                .mapToObj(seed -> runSimulation(seed).getMetrics())
+                .toList();
+
+        if (onlySeed == null) {
+            List<Function<SequencerMetrics, Counter>> paths = List.of(
+                    SequencerMetrics::folds,
+                    SequencerMetrics::mismatches,
+                    SequencerMetrics::reservations,
+                    SequencerMetrics::deferrals,
+                    SequencerMetrics::chunks);
+            assertThat(paths)
+                    .as("every commit path is exercised")
+                    .allMatch(path -> metrics.stream()
+                                    .mapToDouble(run -> path.apply(run).count())
+                                    .sum()
+                            > metrics.size());
+        }
+    }
+
+    /** The small tables here have several pages only if most pages are short. */
+    @Test
+    void writesThatWorkersEvaluateAreSerializable() {
+        List<SimulatedCluster> clusters = LongStream.range(0, 400)
+                .parallel()
+                .mapToObj(seed -> runSimulation(seed, 0.9))
+                .toList();
+
+        assertThat(clusters.stream()
+                        .mapToInt(SimulatedCluster::getEncodedPageCount)
+                        .sum())
+                .isGreaterThan(100);
+        assertThat(clusters.stream()
+                        .mapToInt(cluster -> cluster.getStore().getReferenceCount())
+                        .sum())
+                .isGreaterThan(100);
+    }
+
+    /** Each result must hold at the snapshot and at the commit, and each 40001 needs a result that does not hold. */
+    @Test
+    void interactiveTransactionsAreSerializableAndAbortOnlyForChangedResults() {
+        Long onlySeed = Long.getLong("simulation.seed");
+        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 1_000)))
+                .parallel()
+                .forEach(seed -> runSimulation(seed, 0.3, true));
+    }
+
+    @Test
+    void seedDeterminesTheLog() {
+        for (long seed = 0; seed < 10; seed++) {
+            assertThat(runSimulation(seed).getLogDigest())
+                    .isEqualTo(runSimulation(seed).getLogDigest())
+                    .isNotEqualTo(runSimulation(seed + 1).getLogDigest());
+        }
+    }
+
+    private static SimulatedCluster runSimulation(long seed) {
+        return runSimulation(seed, 0.1);
+    }
+
+    private static SimulatedCluster runSimulation(long seed, double shortPageProbability) {
+        return runSimulation(seed, shortPageProbability, false);
+    }
+
+    private static SimulatedCluster runSimulation(long seed, double shortPageProbability, boolean isInteractive) {
+        try {
+            return simulate(new SimulatedPlatform(seed), shortPageProbability, isInteractive);
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
+        }
+    }
+
+    private static SimulatedCluster simulate(
+            SimulatedPlatform platform, double shortPageProbability, boolean isInteractive) {
+        SplittableRandom random = platform.getRandom();
+        SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+        cluster.setShortPageProbability(shortPageProbability);
+        RequestLimits limits = platform.drawChance(0.3)
+                ? RequestLimits.DEFAULT
+                : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
+        SimulatedHistory history = new SimulatedHistory();
+        List<SimulatedClient> clients = IntStream.range(0, CLIENT_COUNT)
+                .mapToObj(index -> new SimulatedClient("client" + index, platform, cluster, limits, history))
+                .toList();
+        SimulatedClient administrator = new SimulatedClient("administrator", platform, cluster, limits, history);
+        platform.runInBackground(() -> {
+            LedgerModel.SCHEMA.forEach(administrator::executeDdl);
+            clients.forEach(SimulatedClient::connect);
+        });
+        platform.runUntilIdle(TIMEOUT_NANOS);
+
+        BiFunction<SimulatedClient, Boolean, SqlError> runner =
+                (client, mayCancel) -> isInteractive && platform.drawChance(0.6)
+                        ? client.runInteractiveTransaction()
+                        : client.runTransaction(mayCancel);
+        cluster.setFaultProbability(random.nextInt(3) * 0.02);
+        clients.forEach(client -> platform.runInBackground(
+                () -> IntStream.range(0, FAULTY_TRANSACTION_COUNT).forEach(_ -> runner.apply(client, true))));
+        platform.runInBackground(() -> {
+            platform.sleep(random.nextLong(100_000_000), new Cancellation());
+            administrator.executeDdl("CREATE TABLE unrelated (id int)");
+        });
+        platform.runUntilIdle(TIMEOUT_NANOS);
+
+        cluster.setFaultProbability(0);
+        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, HEALED_TRANSACTION_COUNT)
+                .forEach(_ -> {
+                    SqlError error = runner.apply(client, false);
+                    assertThat(error == null
+                                    || error.equals(ReceivedResult.CONFLICT)
+                                    || error.equals(LockRequest.DEADLOCK))
+                            .as("after healing: %s", error)
+                            .isTrue();
+                })));
+        platform.runUntilIdle(TIMEOUT_NANOS);
+
+        verifyFinalState(cluster, history);
+        return cluster;
+    }
+
+    static void verifyFinalState(SimulatedCluster cluster, SimulatedHistory history) {
+        history.verify()
+                .listRows()
+                .forEach((name, expectedRows) -> assertThat(listVisibleRows(
+                                cluster, name, cluster.getStore().getLastTimestamp()))
+                        .as(name)
+                        .containsExactlyInAnyOrderElementsOf(expectedRows));
+        assertThat(streamCommittedOutcomes(cluster)
+                        .filter(outcome -> !(outcome.id() instanceof TransactionId.Session session
+                                && session.sessionId().startsWith(SimulatedMaintainer.SESSION_PREFIX))))
+                .as("committed outcomes")
+                .hasSize(history.getCommitCount());
+    }
+
+    static List<Row> listVisibleRows(SimulatedCluster cluster, String tableName, long timestamp) {
+        TableDefinition table = cluster.getState().catalog().tables().values().stream()
+                .filter(candidate -> candidate.name().equals(tableName))
+                .findAny()
+                .orElseThrow();
+        int[] visibleColumns = IntStream.range(0, table.columns().size())
+                .filter(index -> !table.columns().get(index).hidden())
+                .toArray();
+        return cluster.getStore().listRows(table.id(), timestamp).stream()
+                .map(row ->
+                        Row.of(Arrays.stream(visibleColumns).mapToObj(row::get).toArray()))
+                .toList();
+    }
+
+    static Stream<Outcome> streamCommittedOutcomes(SimulatedCluster cluster) {
+        SimulatedStore store = cluster.getStore();
+        return Stream.of(SystemTables.PERMANENT_OUTCOMES, SystemTables.EXPIRING_OUTCOMES)
+                .flatMap(table -> store.listRows(table.id(), store.getLastTimestamp()).stream()
+                        .filter(row -> TransactionId.fromKeyColumns(row)
+                                .getOutcomeTable()
+                                .equals(table)))
+                .flatMap(row -> OutcomeRow.decode(row).stream())
+                .filter(Outcome::committed);
+    }
+}

@@ -1,0 +1,347 @@
+package dev.tidemark.gateway.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.ChunkEncoder;
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.SequenceProtocol;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.sequencer.AppliedState;
+import dev.tidemark.commit.sequencer.Batch;
+import dev.tidemark.commit.sequencer.Sequencer;
+import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.cluster.LeaderCaller;
+import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.TransportException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The real sequencer over a simulated log, workers and network. While faults are on, messages are delayed, lost or
+ * delivered after their sender has given up, leaders change with entries in flight, and the wall clock freezes and jumps.
+ */
+final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock {
+    private static final int PARTITION_COUNT = 3;
+    private static final long NETWORK_DELAY_NANOS = 300_000;
+    private static final long REPLICATION_DELAY_NANOS = 1_500_000;
+    private static final long TICK_NANOS = 2_000_000;
+
+    private final SimulatedPlatform platform;
+    private final long maxTailBytes;
+    private final SimulatedStore store = new SimulatedStore(PARTITION_COUNT);
+    private final SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
+    private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
+    private AppliedState applied;
+    private Sequencer sequencer;
+    private final SimulatedSequences sequences;
+    private ReservationInvariant reservationInvariant;
+    private double faultProbability;
+    private long workerDelayNanos;
+    private final Set<Bytes> leasedKeys = new HashSet<>();
+    private long wallOffsetMicros = 1_000_000_000;
+    private long tickCount;
+    private boolean wallClockFrozen;
+    private long logDigest;
+    private double shortPageProbability = 0.1;
+    private Predicate<WorkerProtocol.PrepareStage> hasWrongChecksum = _ -> false;
+    private Consumer<CommitRequest> commitListener = _ -> {};
+    private int encodedPageCount;
+    private int outcomeReadCount;
+    private int refillCount;
+
+    SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
+        this.platform = platform;
+        this.maxTailBytes = maxTailBytes;
+        Map<Integer, Topology.Node> nodes = new TreeMap<>();
+        List.of(1, 2)
+                .forEach(id -> nodes.put(
+                        id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
+        applied = new AppliedState(ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
+                new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2))))));
+        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        sequences = new SimulatedSequences(platform, this::submit, this);
+        reservationInvariant = new ReservationInvariant(platform, store);
+        tick();
+    }
+
+    void setFaultProbability(double probability) {
+        faultProbability = probability;
+    }
+
+    /** Returns the keys of all leases so far. */
+    Set<Bytes> getLeasedKeys() {
+        return leasedKeys;
+    }
+
+    /** Makes every later call to a worker take {@code delayNanos} longer. */
+    void setWorkerDelayNanos(long delayNanos) {
+        workerDelayNanos = delayNanos;
+    }
+
+    void reportWrongChecksums(Predicate<WorkerProtocol.PrepareStage> selector) {
+        hasWrongChecksum = selector;
+    }
+
+    void setCommitListener(Consumer<CommitRequest> listener) {
+        commitListener = listener;
+    }
+
+    void setShortPageProbability(double probability) {
+        shortPageProbability = probability;
+    }
+
+    /** Returns the number of pages on which workers have evaluated a write. */
+    int getEncodedPageCount() {
+        return encodedPageCount;
+    }
+
+    int getOutcomeReadCount() {
+        return outcomeReadCount;
+    }
+
+    /** Returns the number of commit requests that refilled the head of a queue. */
+    int getRefillCount() {
+        return refillCount;
+    }
+
+    SimulatedSequences getSequences() {
+        return sequences;
+    }
+
+    SimulatedStore getStore() {
+        return store;
+    }
+
+    ClusterState getState() {
+        return applied.getState();
+    }
+
+    SequencerMetrics getMetrics() {
+        return metrics;
+    }
+
+    /** Returns a hash of all committed entries. */
+    long getLogDigest() {
+        return logDigest;
+    }
+
+    @Override
+    public long getWallMicros() {
+        return wallOffsetMicros + (wallClockFrozen ? 0 : getMonotonicMicros());
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return platform.getNanos() / 1000;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (request instanceof SequenceProtocol.Request) {
+            // The sessions of a gateway share this call, and any of them or the event loop may start it.
+            return startDelivery(
+                    endpoint, request, message -> sequences.serveCall(endpoint, (SequenceProtocol.Request) message));
+        }
+        return deliver(endpoint, request, message -> switch (message) {
+            case SequencerRequest submission -> submit(submission);
+            case SequencerProtocol.StateRequest _ ->
+                CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(
+                        getState().lastTimestamp(),
+                        getState().catalog(),
+                        getState().topology(),
+                        getState().getOutcomeHorizon()));
+            default -> throw new AssertionError(message);
+        });
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+            NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (request instanceof WorkerProtocol.PrepareStage preparation && hasWrongChecksum.test(preparation)) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.DATA_CORRUPTED, "wrong checksum"));
+        }
+        if (request instanceof WorkerProtocol.ReadRequest read
+                && !getState().catalog().tables().containsKey(read.spec().tableId())) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped"));
+        }
+        if (workerDelayNanos > 0) {
+            platform.sleep(workerDelayNanos, new Cancellation());
+        }
+        return deliver(
+                endpoint,
+                request,
+                message -> CompletableFuture.completedFuture(
+                        drawFault() ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message)));
+    }
+
+    @Override
+    public NodeAddress getLocalAddress() {
+        return new NodeAddress("gateway", 0);
+    }
+
+    @Override
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
+        throw new AssertionError("a coordinator serves no calls");
+    }
+
+    private WorkerProtocol.Rows serveWorkerRequest(Object message) {
+        if (message instanceof WorkerProtocol.ReadRequest read) {
+            assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
+            outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
+            WorkerProtocol.Rows page = store.read(read, platform.drawChance(shortPageProbability) ? 2 : 100);
+            if (read.write() == null) {
+                return page;
+            }
+            encodedPageCount++;
+            return page.withChanges(ChunkEncoder.encodePage(
+                    page.updates(), store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false));
+        }
+        if (message instanceof WorkerProtocol.PrepareStage) {
+            return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
+        }
+        return store.validate((WorkerProtocol.ValidateStage) message);
+    }
+
+    /** Suspends the caller until the call has ended. */
+    private <Q, R> CompletableFuture<R> deliver(
+            Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+        return platform.suspendUntil(startDelivery(endpoint, request, handler));
+    }
+
+    /** Passes both messages through their codecs. */
+    @SuppressWarnings("unchecked")
+    private <Q, R> CompletableFuture<R> startDelivery(
+            Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        Q message = endpoint.requestCodec().decode(endpoint.requestCodec().encode(request));
+        long delayNanos = platform.drawDelayNanos(NETWORK_DELAY_NANOS);
+        if (drawFault()) {
+            platform.schedule(delayNanos, () -> result.completeExceptionally(new TransportException("timeout", true)));
+            delayNanos = platform.drawDelayNanos(30 * NETWORK_DELAY_NANOS);
+        }
+        platform.schedule(
+                delayNanos,
+                () -> handler.apply(message)
+                        .whenComplete((response, failure) ->
+                                platform.schedule(platform.drawDelayNanos(NETWORK_DELAY_NANOS), () -> {
+                                    if (failure != null || drawFault()) {
+                                        result.completeExceptionally(
+                                                failure != null
+                                                        ? failure
+                                                        : new TransportException("connection lost", true));
+                                    } else {
+                                        result.complete(endpoint.responseCodec()
+                                                .decode(endpoint.responseCodec().encode((R) response)));
+                                    }
+                                })));
+        return result;
+    }
+
+    private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
+        CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
+        if (request instanceof CommitRequest commit
+                && commit.reads().head() instanceof QueueHead head
+                && head.refill() != null) {
+            refillCount++;
+        }
+        if (request instanceof CommitRequest commit) {
+            commitListener.accept(commit);
+            reservationInvariant.observeRequest(commit, sequencer.getLastTimestamp(), recipient);
+        }
+        if (request instanceof SequencerRequest.LeaseRows lease) {
+            lease.keysByTableId().values().forEach(leasedKeys::addAll);
+        }
+        sequencer.submitRequest(request, recipient);
+        appendBatches();
+        return recipient;
+    }
+
+    private void tick() {
+        if (drawFault()) {
+            changeLeader();
+        }
+        if (drawFault()) {
+            wallClockFrozen = platform.drawChance(0.3);
+            wallOffsetMicros += platform.getRandom().nextLong(-1_000_000, 1_000_000);
+        }
+        // After an empty slice, the folds of the next tick wait in the queue.
+        sequencer.resumeCommits(++tickCount % 3 == 0 ? 0 : Sequencer.FOLD_SLICE_STEPS);
+        appendBatches();
+        platform.schedule(TICK_NANOS, this::tick);
+    }
+
+    private void appendBatches() {
+        while (batchesInFlight.size() < 2) {
+            Batch batch = sequencer.pollBatch();
+            if (batch == null) {
+                return;
+            }
+            batchesInFlight.add(batch);
+            Sequencer proposer = sequencer;
+            platform.schedule(platform.drawDelayNanos(REPLICATION_DELAY_NANOS), () -> {
+                if (proposer == sequencer) {
+                    Batch oldest = batchesInFlight.remove();
+                    commit(oldest.assembleEntry());
+                    oldest.completeRequests(new AppendResult.Committed());
+                    appendBatches();
+                }
+            });
+        }
+    }
+
+    /** The next leader has a prefix of the entries in flight, and their clients cannot tell which. */
+    private void changeLeader() {
+        sequences.changeLeader();
+        int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
+        for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {
+            if (survivingCount-- > 0) {
+                commit(batch.assembleEntry());
+            }
+            batch.completeRequests(new AppendResult.Indeterminate());
+        }
+        sequencer
+                .abandonRequests()
+                .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
+        applied = AppliedState.decode(applied.encode());
+        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        reservationInvariant = new ReservationInvariant(platform, store);
+    }
+
+    private void commit(LogEntry entry) {
+        store.apply(entry);
+        applied.applyEntry(entry.lastTimestamp(), entry.control());
+        logDigest = 31 * logDigest + entry.sections().hashCode();
+    }
+
+    private boolean drawFault() {
+        return platform.drawChance(faultProbability);
+    }
+}

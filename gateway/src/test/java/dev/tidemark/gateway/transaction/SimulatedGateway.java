@@ -1,0 +1,53 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.gateway.cluster.SequenceClient;
+import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.gateway.read.ReadCaches;
+import java.util.Map;
+
+/** What the clients of one simulated gateway share: the caches of changes and results, and the plans, which remember the progress of views. */
+final class SimulatedGateway {
+    private final SimulatedPlatform platform;
+    private final SimulatedCluster cluster;
+    private final RequestLimits limits;
+    private final Map<String, ExecutablePlan> plans;
+    private final ReadCaches caches;
+    private final SequenceClient sequences;
+
+    SimulatedGateway(
+            SimulatedPlatform platform,
+            SimulatedCluster cluster,
+            RequestLimits limits,
+            Map<String, ExecutablePlan> plans) {
+        this.platform = platform;
+        this.cluster = cluster;
+        this.limits = limits;
+        this.plans = plans;
+        sequences = new SequenceClient(cluster, platform);
+        caches = ReadCaches.create(QueryResources.createStandalone().memory(), platform);
+    }
+
+    Map<String, ExecutablePlan> getPlans() {
+        return plans;
+    }
+
+    long getCacheHitCount() {
+        return caches.results().getHitCount();
+    }
+
+    /** Each actor needs its own, because a refresh of a shared snapshot would block outside of the simulation. */
+    ClusterCoordinator createCoordinator() {
+        return new ClusterCoordinator(createServices());
+    }
+
+    TransactionServices createServices() {
+        ClusterClient own = ClusterClient.create(platform, cluster);
+        ClusterClient client = new ClusterClient(
+                platform, cluster, own.snapshots(), own.sequencer(), sequences, own.holds(), own.shutdown());
+        return TransactionServices.create(0, limits, QueryResources.createStandalone(), client, cluster, caches);
+    }
+}
