@@ -26,14 +26,22 @@ final class RoundedDefaults {
 
     /** {@code ranRelease2} is whether the cluster is known to have run a release up to 0.2.0. */
     static Catalog upgradeDefaults(Catalog catalog, boolean ranRelease2) {
+        boolean mayBeRounded = ranRelease2 || hasDefinitionOfRelease2(catalog);
         return catalog.withDefinitions(
                 catalog.nextId(),
                 new TreeMap<>(Maps.transformValues(
                         catalog.tables(),
-                        table -> table.kind() == TableKind.BASE
-                                ? upgradeTable(table, ranRelease2 || hasUnnamedConstraint(table))
-                                : table)),
+                        table -> table.kind() == TableKind.BASE ? upgradeTable(table, mayBeRounded) : table)),
                 catalog.views());
+    }
+
+    /** One such definition makes all tables doubtful, because a table without NOT NULL, or one that was altered since, shows no release. */
+    private static boolean hasDefinitionOfRelease2(Catalog catalog) {
+        // In later releases, only the first administrator has the id 0.
+        return catalog.users().values().stream().filter(user -> user.id() == 0).count() > 1
+                || catalog.views().values().stream().anyMatch(view -> view.namedColumns() == null)
+                || catalog.tables().values().stream()
+                        .anyMatch(table -> table.kind() == TableKind.BASE && hasUnnamedConstraint(table));
     }
 
     /** Later releases name the NOT NULL constraints of each table that they create or alter. */

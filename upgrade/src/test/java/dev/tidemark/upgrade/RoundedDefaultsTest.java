@@ -3,7 +3,16 @@ package dev.tidemark.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.catalog.UserDefinition.Role;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.statement.PlannerFixture;
+import dev.tidemark.upgrade.view.ViewUpgradeFixture;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +73,37 @@ class RoundedDefaultsTest {
         assertThatThrownBy(() -> fixture.applyDdl(widening)).hasMessageContaining("may have rounded");
         fixture.copy().applyDdl(widening + ", ALTER amount DROP DEFAULT").planStatement(INSERTION);
         fixture.applyDdl(widening + ", ALTER amount SET DEFAULT 1.234").planStatement(INSERTION);
+    }
+
+    /** The table {@code rates} itself has nothing that shows its release. */
+    @ParameterizedTest
+    @CsvSource({"nothing, false", "table, true", "view, true", "user, true"})
+    void anyDefinitionOfRelease2MakesTheDefaultsOfABackupDoubtful(String oldDefinition, boolean isRefused) {
+        Catalog catalog = new PlannerFixture()
+                .applyDdl("CREATE TABLE rates (id int, amount numeric DEFAULT 1.5)")
+                .applyDdl("CREATE TABLE depots (id int PRIMARY KEY)")
+                .applyDdl("CREATE VIEW depot_ids AS TABLE depots")
+                .getCatalog();
+        Map<Integer, TableDefinition> tables = new TreeMap<>(catalog.tables());
+        if (oldDefinition.equals("table")) {
+            tables.replaceAll((_, table) -> table.withColumns(table.columns().stream()
+                    .map(column -> column.withNotNullName(null))
+                    .toList()));
+        }
+        Map<Integer, ViewDefinition> views = oldDefinition.equals("view")
+                ? ViewUpgradeFixture.markOutdated(catalog, UnaryOperator.identity())
+                        .views()
+                : catalog.views();
+        Map<String, UserDefinition> users = Map.of(
+                "tidemark",
+                new UserDefinition("tidemark", Role.ADMINISTRATOR, null, Map.of()),
+                "billing",
+                new UserDefinition(
+                        "billing", Role.READ_ONLY, null, Map.of(), oldDefinition.equals("user") ? 0 : 7, false, true));
+        Catalog saved = catalog.withDefinitions(catalog.nextId(), tables, views).withUsersAndSettings(users, Map.of());
+
+        assertThat(CatalogUpgrade.listWarnings(RoundedDefaults.upgradeDefaults(saved, false)))
+                .hasSize(isRefused ? 1 : 0);
     }
 
     private static PlannerFixture upgradeTable(String declaration, boolean ranRelease2) {

@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Creates a plain, a materialized and a dependent view of one text, and upgrades them as views of an earlier release. */
-final class ViewUpgradeFixture {
+public final class ViewUpgradeFixture {
     static final String TABLES = """
             CREATE TABLE items (id int PRIMARY KEY, price int, cost int, owner_id int, sold_at timestamptz);
             CREATE TABLE owners (id int PRIMARY KEY, region int, rank int);
@@ -109,7 +109,7 @@ final class ViewUpgradeFixture {
                 markOutdated(fixture.getCatalog(), textChange, true), new SystemCatalog(List.of())));
     }
 
-    static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange) {
+    public static Catalog markOutdated(Catalog catalog, UnaryOperator<String> textChange) {
         return markOutdated(catalog, textChange, false);
     }
 
