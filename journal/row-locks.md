@@ -69,5 +69,8 @@ only the rows that it returned, and only until a fast reply, which proves the re
 ## Found by the independent tester
 
 - A clause reached the rows of WITH queries, and `OF` reached subqueries whose columns were computed. The binder now notes FROM items, instead of inferring them from the fields.
+- A moved snapshot could pass the commit of another submission of the same request id, whose rows then gave 23505. The id is now looked up again after a move. A resubmitted write also waited for the
+  row that its subquery would select now; it no longer locks anything.
+- An autocommit write that waited for a lock survived its session, with the locks that it already had. A disconnect now cancels that wait.
 - After a holder of several rows ended, waiters resumed row by row, so a younger waiter of one row took another from an older one. Two alternating sweeps starved a locker for 11 to 26 s. The oldest of all now resumes first.
 - An autocommit claim with a locking subquery made 4 claims in 15 s beside workers that made 1,465. It may not skip, so this remains, and the manual says not to mix the two.

@@ -354,7 +354,7 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
                 SqlError error, Function<Catalog, ?> planner, boolean mayRetain, Cancellation cancellation) {}
 
         @Override
-        public Statement lockRows(Statement statement, Cancellation cancellation) {
+        public Statement lockRows(Statement statement, WriteOptions options, Cancellation cancellation) {
             return statement;
         }
 

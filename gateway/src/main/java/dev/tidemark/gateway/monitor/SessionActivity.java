@@ -12,6 +12,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendConnection;
@@ -103,9 +104,18 @@ public final class SessionActivity {
     /** Cancels the statement of a client that has disconnected, unless it is a write that can still commit. */
     public void cancelIfAbandoned() {
         if (connection.isDisconnected()
-                && (runsQuery || phase == Phase.SENDING || connection.getReceivedBytes() == uncommittedInputBytes)) {
+                && (runsQuery
+                        || isWaitingForLock()
+                        || phase == Phase.SENDING
+                        || connection.getReceivedBytes() == uncommittedInputBytes)) {
             cancellation.cancel(CLIENT_DISCONNECTED);
         }
+    }
+
+    /** Nothing is being ordered meanwhile, and the locks that the statement already has must end with its session. */
+    private boolean isWaitingForLock() {
+        return runningTransaction instanceof ClusterExecution execution
+                && execution.getProgress().phase() == Progress.Phase.WAITING_FOR_LOCK;
     }
 
     /** Runs {@code query}, which has no effect but its rows, so that a disconnect cancels it. */

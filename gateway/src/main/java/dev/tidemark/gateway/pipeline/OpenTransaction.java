@@ -103,12 +103,12 @@ final class OpenTransaction extends AdmittedExecution {
 
     @Override
     StatementResult runQuery(Statement query) {
-        Statement statement = lockRows(query);
+        Statement statement = lockRows(query, null);
         return runPlannedRead(statement, () -> super.runQuery(statement));
     }
 
     /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
-    private Statement lockRows(Statement statement) {
+    private Statement lockRows(Statement statement, @Nullable WriteOptions options) {
         if (statement.locking() == null) {
             return statement;
         }
@@ -120,7 +120,7 @@ final class OpenTransaction extends AdmittedExecution {
                         .runQuery(() -> runAdmitted(
                                 Phase.READING,
                                 selectQueryPool(statement),
-                                () -> transaction.lockRows(statement, getCancellation()))));
+                                () -> transaction.lockRows(statement, options, getCancellation()))));
     }
 
     /** Records an error of {@code read} that comes from planning {@code statement}, which may have succeeded at Bind with an older catalog. */
@@ -158,7 +158,7 @@ final class OpenTransaction extends AdmittedExecution {
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement write, long statementBytes, WriteOptions options) {
         throwIfFailed();
-        Statement statement = lockRows(write);
+        Statement statement = lockRows(write, options);
         hasAttemptedWrite = true;
         resources.memory().checkTransactionBytes(statementBytes);
         recordAccess(statement);

@@ -35,6 +35,12 @@ public final class ClusterTransaction implements Transaction {
     /** The id for which {@link #writes} was selected. */
     private TransactionId.@Nullable Request selectedId;
 
+    /** The last snapshot at which {@link #selectedId} was looked up. */
+    private long selectionTimestamp;
+
+    /** Whether the client has received the result of a write that ran under {@link #selectedId}, even if it failed or was undone. */
+    private boolean hasAnsweredLiveWrite;
+
     public ClusterTransaction(TransactionState state) {
         this.state = state;
         snapshot = new TransactionSnapshot(state);
@@ -49,15 +55,37 @@ public final class ClusterTransaction implements Transaction {
         if (isSelectedForOtherId(options.requestId())) {
             writes = liveWrites;
             selectedId = null;
+            hasAnsweredLiveWrite = false;
             if (options.requestId() instanceof TransactionId.Request id) {
-                snapshot.throwIfFailed();
-                // At the snapshot, the writes either are replayed or meet no row of another submission.
-                writes = Objects.requireNonNullElse(
-                        findReplay(id, state.takeSnapshot(), options.unorderedWrites()), liveWrites);
+                selectAtSnapshot(id, options.unorderedWrites());
                 selectedId = id;
             }
+        } else if (findIdOfEarlierSnapshot() instanceof TransactionId.Request id) {
+            selectAtSnapshot(id, options.unorderedWrites());
         }
         return writes;
+    }
+
+    /** At the snapshot, the writes either are replayed or meet no row of another submission. */
+    private void selectAtSnapshot(TransactionId.Request id, List<UndoneWrite> unorderedWrites) {
+        snapshot.throwIfFailed();
+        ClusterSnapshot current = state.takeSnapshot();
+        if (findReplay(id, current, unorderedWrites) instanceof ReplayedWrites replayed) {
+            if (hasAnsweredLiveWrite) {
+                throw SqlError.of(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access: a concurrent submission of the same request id has committed")
+                        .withHint("Send the transaction again with the same request id.")
+                        .toException();
+            }
+            writes = replayed;
+        }
+        selectionTimestamp = current.timestamp();
+    }
+
+    /** Returns the id of the live writes if a locking clause has moved the snapshot since its look-up, and otherwise null. */
+    private TransactionId.@Nullable Request findIdOfEarlierSnapshot() {
+        return writes == liveWrites && selectionTimestamp != getReadTimestamp() ? selectedId : null;
     }
 
     private boolean isSelectedForOtherId(@Nullable TransactionId id) {
@@ -78,6 +106,11 @@ public final class ClusterTransaction implements Transaction {
 
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
+        // The query would see the rows of both submissions.
+        if (hasAnsweredLiveWrite && findIdOfEarlierSnapshot() instanceof TransactionId.Request id) {
+            state.setCancellation(cancellation);
+            selectAtSnapshot(id, List.of());
+        }
         return queries.executeQuery(statement, cancellation);
     }
 
@@ -88,9 +121,13 @@ public final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public Statement lockRows(Statement statement, Cancellation cancellation) {
+    public Statement lockRows(Statement statement, @Nullable WriteOptions options, Cancellation cancellation) {
         state.setCancellation(cancellation);
-        return new LockAcquisition(snapshot, queries, state.getLocks(), statement, getReadTimestamp() == 0).lockRows();
+        boolean takesSnapshot = getReadTimestamp() == 0;
+        // A write that returns its recorded result selects no rows.
+        return options != null && selectWrites(options, cancellation) != liveWrites
+                ? statement
+                : new LockAcquisition(snapshot, queries, state.getLocks(), statement, takesSnapshot).lockRows();
     }
 
     @Override
@@ -124,7 +161,9 @@ public final class ClusterTransaction implements Transaction {
 
     @Override
     public StatementResult bufferWrite(Statement statement, WriteOptions options, Cancellation cancellation) {
-        return selectWrites(options, cancellation).bufferWrite(statement, options);
+        Writes selected = selectWrites(options, cancellation);
+        hasAnsweredLiveWrite |= selected == liveWrites;
+        return selected.bufferWrite(statement, options);
     }
 
     @Override

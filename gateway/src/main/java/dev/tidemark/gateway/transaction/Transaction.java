@@ -46,9 +46,10 @@ public interface Transaction extends ClusterExecution {
      * Locks the rows of the {@linkplain Statement#locking locking clauses} of {@code statement}, which is answered next. It may wait, and
      * may move the snapshot forward. The commit fails with 40001 if one of the rows has changed.
      *
+     * @param options present for a write
      * @return the statement to run, which omits the rows that were skipped
      */
-    Statement lockRows(Statement statement, Cancellation cancellation);
+    Statement lockRows(Statement statement, @Nullable WriteOptions options, Cancellation cancellation);
 
     /** Releases the row locks of a transaction that has ended, before its cursors are closed. */
     void releaseLocks();

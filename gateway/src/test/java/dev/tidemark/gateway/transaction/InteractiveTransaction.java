@@ -144,6 +144,7 @@ final class InteractiveTransaction {
             transaction.lockRows(
                     statements.apply(
                             new Operation(query.sql() + " FOR UPDATE", query.parameters(), false, query.action())),
+                    null,
                     cancellation);
         } catch (SqlException e) {
             assertThat(e.getState()).as(e.getMessage()).isEqualTo(SqlState.SERIALIZATION_FAILURE);

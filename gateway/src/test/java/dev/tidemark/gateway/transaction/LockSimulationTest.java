@@ -389,7 +389,8 @@ class LockSimulationTest {
         Statement statement = client.createStatement(query);
         Cancellation cancellation = new Cancellation();
         return SimulatedClient.collectRows(transaction.executeQuery(
-                statement.locking() == null ? statement : transaction.lockRows(statement, cancellation), cancellation));
+                statement.locking() == null ? statement : transaction.lockRows(statement, null, cancellation),
+                cancellation));
     }
 
     private static List<Row> incrementVersion(Map<Long, Long> versions, long id) {

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -53,7 +54,7 @@ class LockingClauseTest extends ProtocolFixture {
 
     @BeforeEach
     void insertRows() {
-        observer.runQuery("INSERT INTO t VALUES (1, 9), (2, 5)");
+        observer.runQuery("INSERT INTO t VALUES (1, 9), (2, 5); DELETE FROM claims");
     }
 
     /** A lease of a closed session would end only shortly after the next test has started. */
@@ -280,6 +281,46 @@ class LockingClauseTest extends ProtocolFixture {
     }
 
     @Test
+    void waitOfAutocommitWriteEndsWithItsSession() {
+        client.runQuery("BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE");
+        try (WireClient waiter = connect(2)) {
+            CompletableFuture.runAsync(() ->
+                    waiter.runQuery("DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY id LIMIT 3 FOR UPDATE)"));
+            awaitLockWait();
+        }
+        await().until(() -> "0 1".equals(observer.queryRow(LIST_UNLOCKED)));
+    }
+
+    @Test
+    void resubmittedWriteNeedsNoLock() {
+        String submission = beginRequest() + CLAIM.formatted("NOWAIT") + "; COMMIT";
+        assertThat(client.runQuery(submission)).endsWith("D(0,1) C(UPDATE 1) " + COMMITTED);
+        observer.runQuery("BEGIN;" + LOCK_FIRST_ROW);
+        assertThat(client.runQuery(submission)).endsWith("D(0,1) C(UPDATE 1) " + COMMITTED);
+    }
+
+    @Test
+    void concurrentSubmissionThatWaitsForALockReturnsTheFirstResult() throws Exception {
+        String submission = beginRequest() + CLAIM.formatted("");
+        client.runQuery(submission);
+        CompletableFuture<String> second =
+                CompletableFuture.supplyAsync(() -> observer.runQuery(submission + "; COMMIT"));
+        awaitLockWait();
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+        assertThat(second.get()).endsWith("D(0,1) C(UPDATE 1) " + COMMITTED);
+        assertThat(readTable()).isEqualTo("0=1 1=9 2=5");
+    }
+
+    @Test
+    void concurrentSubmissionWithAnAnsweredWriteDoesNotMovePastTheFirst() {
+        String start = beginRequest() + "INSERT INTO claims VALUES (1);";
+        observer.runQuery(start);
+        assertThat(client.runQuery(start + LOCK_FIRST_ROW + ";" + formatInsert(7) + ";" + INCREMENT + "; COMMIT"))
+                .endsWith(COMMITTED);
+        assertThat(observer.runQuery(LOCK_FIRST_ROW + ";" + formatInsert(7))).isEqualTo("E(40001) Z(E)");
+    }
+
+    @Test
     void lockingSubqueryOfWriteSelectsNoOtherRowAtTheCommit() {
         client.runQuery(BEGIN + "INSERT INTO claims SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
         assertThat(observer.queryRow(LIST_UNLOCKED)).isEqualTo("1 2");
@@ -367,6 +408,10 @@ class LockingClauseTest extends ProtocolFixture {
             assertThat(committedCount).isEqualTo(jobCount);
         }
         assertThat(executedIds).hasSize(jobCount).doesNotHaveDuplicates();
+    }
+
+    private static String beginRequest() {
+        return BEGIN + "SET LOCAL tidemark.request_id = '" + UUID.randomUUID() + "';";
     }
 
     /** Returns the number of jobs that it has committed. */
