@@ -34,7 +34,7 @@ Four reports cover every committed entry. The danger is a promise that R has for
 | The four refuse X's messages until X has passed the gate | The refusal is lost at a restart. A reporter that restarts and then hears X would accept X's entries in the old term, and complete a quorum with R's forgotten acknowledgment. |
 | Refuse X's candidacies until it has an entry of a later term | Deadlocks if X returns with the only log that reaches some replica's restriction. |
 | Store a higher term on all four, and refuse a candidate until it has named its term afresh | Chosen. The term stops leaders and survives restarts. The refusal stops candidates, and a restart renews it through the gate. |
-| Fence at every restart without a leader | One rule less, but each full restart would end several terms, and one hung disk would block it. Not built. |
+| Fence at every restart without a leader | One rule less, but each full restart would end several terms, and one hung disk would block it. Not built, except [after an uncommitted change](bug-rejoin-ignores-leaving-candidate.md). |
 
 The options that were not chosen were refuted on paper. `LogSimulationTest` has a scenario each for the candidate and the leader.
 
@@ -43,7 +43,7 @@ ordinary restart keeps the stronger guarantee.
 
 ## What the simulation found
 
-It runs about 2,000 seeds per second on four cores. It found no lost commit. These seeds made no progress after healing:
+It runs about 2,000 seeds per second on four cores. Its random faults found no lost commit, but [two scripted interleavings](bug-rejoin-ignores-leaving-candidate.md) refuted the argument for all members. These seeds made no progress after healing:
 
 | Seed at the time | Cause | Fix |
 |---|---|---|

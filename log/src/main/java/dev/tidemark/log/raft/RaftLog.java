@@ -373,7 +373,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /** Raft starts on the gate's thread too, so it cannot start during a change of the state. */
     private final class GatedReplica implements LocalReplica {
-        /** Reads the pending entry first: a replica that no longer leads by then has all that it committed on a majority. */
+        /** Reads the pending entry first: a replica that no longer leads by then commits nothing after this report. */
         @Override
         public ReplicaReport createReport() {
             boolean hasCaughtUp = parts.gate().hasCaughtUp();
@@ -384,6 +384,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                     parts.store().getStateFile().getState(),
                     lastEntry,
                     getMembership(),
+                    parts.store().getMembershipEntry(),
                     findLeadership() != null,
                     hasCaughtUp);
         }

@@ -181,21 +181,39 @@ public final class RejoinGate {
     private CompletableFuture<RejoinDecision> decideWithoutLeader(RejoinRule rule, boolean isOverridden) {
         RejoinDecision decision = rule.evaluateReports(isOverridden ? Evidence.OVERRIDE : Evidence.ALL_MEMBERS);
         // A fence ends the current term, so an admitted replica uses one only to lower a floor that no report reaches.
-        if (decision.equals(waitDecision)
-                && nanoClock.getAsLong() - waitStartNanos >= FENCE_DELAY.toNanos()
-                && rule.evaluateReports(Evidence.FENCED_MEMBERS) instanceof RejoinDecision.Admit(var unfenced)
-                && !permitsVoteFor(unfenced.entry())) {
-            return decideAfterFence(unfenced.term() + 1);
+        if (!isOverridden
+                && evaluateAsFenced(rule) instanceof RejoinDecision.Admit(var first)
+                && !permitsVoteFor(first.entry())) {
+            return decision instanceof RejoinDecision.Admit && rule.hasCommittedMembership()
+                    ? decideAfterSecondReports(first)
+                    : decideAfterFence(first.term() + 1);
         }
         return CompletableFuture.completedFuture(decision);
     }
 
+    /** Tolerates absent members only after the gate has waited for them for {@link #FENCE_DELAY}. */
+    private RejoinDecision evaluateAsFenced(RejoinRule rule) {
+        RejoinDecision decision = rule.evaluateReports(Evidence.ALL_MEMBERS);
+        return decision.equals(waitDecision) && nanoClock.getAsLong() - waitStartNanos >= FENCE_DELAY.toNanos()
+                ? rule.evaluateReports(Evidence.FENCED_MEMBERS)
+                : decision;
+    }
+
+    /** A leader may have committed after a follower's first report, and have stopped leading before its own. */
+    private CompletableFuture<RejoinDecision> decideAfterSecondReports(VoteRestriction first) {
+        ReplicaReport local = replica.createReport();
+        return collectReports(ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
+                .thenApply(reports -> new RejoinRule(local, reports, seeds).evaluateReports(Evidence.ALL_MEMBERS))
+                .thenApply(decision -> decision instanceof RejoinDecision.Admit(var second)
+                        ? new RejoinDecision.Admit(second.combineWith(first))
+                        : decision);
+    }
+
     private CompletableFuture<RejoinDecision> decideAfterFence(long fenceTerm) {
-        LOGGER.warn("{} fences the absent log replicas at term {}", transport.getLocalAddress(), fenceTerm);
-        waitStartNanos = nanoClock.getAsLong();
+        LOGGER.warn("{} fences the log replicas at term {}", transport.getLocalAddress(), fenceTerm);
         ReplicaReport local = fenceReplica(fenceTerm);
         return collectReports(FENCE, fenceTerm, WRITE_TIMEOUT_MILLIS)
-                .thenApply(reports -> new RejoinRule(local, reports, seeds).evaluateReports(Evidence.FENCED_MEMBERS));
+                .thenApplyAsync(reports -> evaluateAsFenced(new RejoinRule(local, reports, seeds)), executor);
     }
 
     /** Afterwards this replica helps no leader or candidacy that existed at the caller's restart, except as its report shows. */

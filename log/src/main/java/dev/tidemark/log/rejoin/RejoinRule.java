@@ -1,6 +1,7 @@
 package dev.tidemark.log.rejoin;
 
 import dev.tidemark.log.OverrideTerms;
+import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
 import java.util.ArrayList;
@@ -84,6 +85,23 @@ final class RejoinRule {
                 : null;
     }
 
+    /**
+     * Returns whether a quorum has stored the latest membership in the highest term. Otherwise a replica that it does not name, and
+     * whose report is not awaited, may still win an election under the previous or the next membership.
+     */
+    boolean hasCommittedMembership() {
+        ReplicaReport newest = getNewestReport();
+        EntryId required =
+                new EntryId(getHighestTerm(), newest.membershipEntry().index());
+        // A leader reports the entries that it has sent, but only the membership that it has synced.
+        return reports.stream()
+                        .allMatch(report -> newest.membershipEntry().isAtLeast(report.membershipEntry())
+                                || report.membership().equals(newest.membership()))
+                && newest.membership()
+                        .containsQuorum(listAddresses(reports.stream()
+                                .filter(report -> report.lastEntry().isAtLeast(required))));
+    }
+
     RejoinDecision evaluateReports(Evidence evidence) {
         boolean isOverridden = evidence == Evidence.OVERRIDE;
         if (foreignReports.size() > reports.size()) {
@@ -119,10 +137,7 @@ final class RejoinRule {
         String clusterId = listClusterIds().stream()
                 .findAny()
                 .orElseGet(() -> UUID.randomUUID().toString());
-        long term = reports.stream()
-                .mapToLong(report -> report.state().term())
-                .max()
-                .orElseThrow();
+        long term = getHighestTerm();
         Membership membership = isOverridden && findReinstatement() instanceof Reinstatement reinstatement
                 ? reinstatement.getNextMembership()
                 : floor.membership();
@@ -189,6 +204,10 @@ final class RejoinRule {
                     Math.max(1, group.stream().filter(lacking::contains).count());
             return absentCount + untrustedCount < Membership.getQuorum(group.size());
         });
+    }
+
+    private long getHighestTerm() {
+        return reports.stream().mapToLong(report -> report.state().term()).max().orElseThrow();
     }
 
     private ReplicaReport getNewestReport() {

@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastEntry the last durable entry or, on a leader, the last entry that it has sent if that is later
  * @param membership the latest stored membership, or else the configured initial replicas
+ * @param membershipEntry the entry or snapshot that stores {@code membership}
  * @param hasCaughtUp whether its log has reached its restriction since its own start
  */
 public record ReplicaReport(
-        ReplicaState state, EntryId lastEntry, Membership membership, boolean isLeading, boolean hasCaughtUp) {
+        ReplicaState state,
+        EntryId lastEntry,
+        Membership membership,
+        EntryId membershipEntry,
+        boolean isLeading,
+        boolean hasCaughtUp) {
     public static final Endpoint<Empty, ReplicaReport> ENDPOINT = Endpoint.of(
                     "log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class)
             .withCrossLogAccess();

@@ -22,4 +22,10 @@ public record VoteRestriction(String clusterId, long term, EntryId entry, Member
      */
     public static final Endpoint<Empty, VoteRestriction> COMMIT_BARRIER =
             Endpoint.of("log.commitBarrier", Lane.CONTROL, Empty.class, VoteRestriction.class);
+
+    /** Returns a restriction that is at least as strict as this one and {@code other}. */
+    VoteRestriction combineWith(VoteRestriction other) {
+        VoteRestriction later = entry.isAtLeast(other.entry) ? this : other;
+        return new VoteRestriction(clusterId, Math.max(term, other.term), later.entry, later.membership);
+    }
 }

@@ -31,9 +31,17 @@ public record Membership(List<NodeAddress> replicas, List<NodeAddress> oldReplic
         return memberCount / 2 + 1;
     }
 
+    /** Returns whether {@code nodes} contains a majority of every group. */
+    public boolean containsQuorum(Collection<NodeAddress> nodes) {
+        return listGroups().stream().allMatch(group -> containsMajority(group, nodes));
+    }
+
     /** Returns whether {@code nodes} contains a majority of the current or of the previous replicas. */
     public boolean containsAnyMajority(Collection<NodeAddress> nodes) {
-        return listGroups().stream()
-                .anyMatch(group -> group.stream().filter(nodes::contains).count() >= getQuorum(group.size()));
+        return listGroups().stream().anyMatch(group -> containsMajority(group, nodes));
+    }
+
+    private static boolean containsMajority(List<NodeAddress> group, Collection<NodeAddress> nodes) {
+        return group.stream().filter(nodes::contains).count() >= getQuorum(group.size());
     }
 }

@@ -75,6 +75,13 @@ public final class ReplicaStore implements Closeable {
         return snapshot == null ? null : snapshot.membership();
     }
 
+    /** Returns the id of the entry or snapshot that stores the latest durable membership. */
+    public EntryId getMembershipEntry() {
+        List<StoredEntry> entries = log.listMembershipEntries();
+        return Comparators.max(
+                entries.isEmpty() ? EntryId.ORIGIN : entries.getLast().getId(), snapshotFile.getLastEntry());
+    }
+
     /** Deletes the quarantined files, once the peers have supplied their entries again. */
     public void deleteQuarantinedFiles() {
         try {

@@ -106,6 +106,7 @@ class RejoinGateTest {
                             false),
                     new EntryId(lagging.lastEntry().term(), lagging.lastEntry().index() + 100),
                     lagging.membership(),
+                    lagging.membershipEntry(),
                     false,
                     false);
             holder.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(report));

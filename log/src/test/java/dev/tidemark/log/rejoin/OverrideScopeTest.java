@@ -58,6 +58,7 @@ class OverrideScopeTest {
                 new ReplicaState(address, lastIndex == 0 ? null : "cluster", 1, null, false),
                 new EntryId(1, lastIndex),
                 new Membership(List.of(address), List.of()),
+                EntryId.ORIGIN,
                 false,
                 false);
     }

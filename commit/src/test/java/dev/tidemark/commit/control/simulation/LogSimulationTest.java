@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,7 @@ class LogSimulationTest {
     @Test
     void absentCandidateCannotWinWithAForgottenVote() {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
-            SimulatedLog cluster = startIdleLog(seed);
+            SimulatedLog cluster = startIdleLog(seed, 5);
             List<NodeAddress> nodes = listFollowersAndLeader(cluster);
             NodeAddress candidate = nodes.getFirst();
             NodeAddress voter = nodes.get(1);
@@ -95,7 +96,7 @@ class LogSimulationTest {
     @Test
     void absentLeaderCannotCommitWithAForgottenAcknowledgment() {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
-            SimulatedLog cluster = startIdleLog(seed);
+            SimulatedLog cluster = startIdleLog(seed, 5);
             List<NodeAddress> nodes = listFollowersAndLeader(cluster);
             NodeAddress follower = nodes.getFirst();
             NodeAddress leader = nodes.getLast();
@@ -113,6 +114,88 @@ class LogSimulationTest {
             cluster.network.runFor(1000);
 
             assertThat(cluster.getLastCommittedId().index()).isLessThan(index);
+            resumeLog(cluster);
+        });
+    }
+
+    /** One of four is drained, or one of five is silent. It campaigns under the joint entry, and only the leader has the next one. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void leavingCandidateCannotWinWithAForgottenVote(int replicaCount) {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = startIdleLog(seed, replicaCount);
+            SimulatedNetwork network = cluster.network;
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            NodeAddress leaving = nodes.getFirst();
+            NodeAddress lateVoter = nodes.get(1);
+            List<NodeAddress> earlyVoters = nodes.subList(2, replicaCount - 1);
+            ModelRaft leader = cluster.processes.get(nodes.getLast()).raft;
+            BooleanSupplier isRemoved =
+                    () -> !leader.getMembership().listMembers().contains(leaving);
+            Filter lostEntries =
+                    network.dropMessages(message -> message.kind() == Kind.APPEND && isRemoved.getAsBoolean());
+            if (replicaCount == 4) {
+                cluster.drainNode(cluster.topology.nodes().get(cluster.founders.indexOf(leaving) + 1));
+            } else {
+                network.dropMessages(message -> message.source().equals(leaving)
+                        && (message.kind() == Kind.NODE_HEARTBEAT || message.kind() == Kind.RAFT_RESPONSE));
+            }
+            cluster.requireProgress("the removal of " + leaving, isRemoved);
+            network.runFor(2 * ModelRaft.ELECTION_TIMEOUT_MILLIS);
+
+            Filter delayedRequests = network.holdMessages(
+                    message -> message.kind() == Kind.VOTE && !earlyVoters.contains(message.target()));
+            ModelRaft candidate = cluster.processes.get(leaving).raft;
+            candidate.startPreVote();
+            network.runFor(100);
+            network.dropMessages(message -> message.kind() == Kind.GATE && message.involves(leaving));
+            for (NodeAddress voter : earlyVoters) {
+                assertThat(cluster.copyDisk(voter).state.vote()).isEqualTo(leaving);
+                cluster.startProcess(new ModelDisk(voter));
+            }
+            earlyVoters.forEach(voter -> cluster.requireProgress(
+                    "the admission of " + voter, () -> cluster.processes.get(voter).raft != null));
+            network.dropMessages(message -> message.kind() == Kind.APPEND && message.involves(lateVoter));
+            lostEntries.removeFilter();
+            network.runFor(3000);
+            delayedRequests.removeFilter();
+            network.runFor(1000);
+
+            assertThat(candidate.leader).isNull();
+            resumeLog(cluster);
+        });
+    }
+
+    /** A follower reports before it has the entry. The leader then commits it without its own disk, and reports after a crash. */
+    @Test
+    void restrictionCoversACommitBetweenTwoReports() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = startIdleLog(seed, 3);
+            SimulatedNetwork network = cluster.network;
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            NodeAddress follower = nodes.getFirst();
+            ModelProcess leader = cluster.processes.get(nodes.getLast());
+            ModelDisk diskBeforeAppend = cluster.copyDisk(follower);
+            leader.disk.isHung = true;
+            Filter delayedEntries = network.holdMessages(
+                    message -> message.kind() == Kind.APPEND && message.target().equals(nodes.get(1)));
+            int index = leader.raft.leader.appendEntry(leader.raft.getMembership());
+            network.runFor(100);
+
+            Filter delayedReport = network.holdMessages(
+                    message -> message.kind() == Kind.GATE && message.target().equals(nodes.getLast()));
+            cluster.startProcess(diskBeforeAppend);
+            network.runFor(50);
+            delayedEntries.removeFilter();
+            network.runFor(50);
+            assertThat(cluster.getLastCommittedId().index()).isEqualTo(index);
+            cluster.restartProcess(nodes.getLast());
+            delayedReport.removeFilter();
+            ModelProcess restarted = cluster.processes.get(follower);
+            cluster.requireProgress("the follower's admission", () -> restarted.raft != null);
+
+            assertThat(restarted.gate.permitsVoteFor(diskBeforeAppend.getLastId()))
+                    .isFalse();
             resumeLog(cluster);
         });
     }
@@ -187,9 +270,9 @@ class LogSimulationTest {
         cluster.requireConvergence();
     }
 
-    /** Returns five replicas with equal logs, which append and campaign only when the test says so. */
-    private static SimulatedLog startIdleLog(long seed) {
-        SimulatedLog cluster = new SimulatedLog(seed, 5);
+    /** Returns replicas with equal logs, which append and campaign only when the test says so. */
+    private static SimulatedLog startIdleLog(long seed, int replicaCount) {
+        SimulatedLog cluster = new SimulatedLog(seed, replicaCount);
         cluster.network.runFor(2000);
         cluster.hasClients = false;
         cluster.hasElectionTimers = false;

@@ -12,6 +12,8 @@ final class ModelDisk {
     final List<Entry> entries = new ArrayList<>();
     ReplicaState state;
     int syncedCount;
+    /** Whether the writes of a leader never finish. */
+    boolean isHung;
 
     /**
      * Entries are compared by identity, so that two leaders of one term could not hide a difference.
@@ -46,6 +48,19 @@ final class ModelDisk {
 
     EntryId getLastId() {
         return getId(entries.size());
+    }
+
+    /** Returns the last synced entry that changes the membership or begins a term, which JRaft does with a membership entry. */
+    EntryId getMembershipEntry() {
+        int index = syncedCount;
+        while (index > 1
+                && getId(index - 1).term() == getId(index).term()
+                && entries.get(index - 2)
+                        .membership()
+                        .equals(entries.get(index - 1).membership())) {
+            index--;
+        }
+        return getId(index);
     }
 
     Membership getMembership(int index, List<NodeAddress> initialReplicas) {

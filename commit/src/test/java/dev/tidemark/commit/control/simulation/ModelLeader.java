@@ -95,7 +95,7 @@ final class ModelLeader {
         disk.entries.add(new Entry(new EntryId(term, index), membership));
         scheduleAction(0, () -> listFollowers().forEach(this::sendEntries));
         scheduleAction(network.random.nextInt(network.random.nextInt(4) == 0 ? 400 : 10), () -> {
-            disk.syncedCount = Math.max(disk.syncedCount, index);
+            disk.syncedCount = disk.isHung ? disk.syncedCount : Math.max(disk.syncedCount, index);
             advanceCommitIndex();
         });
         return index;

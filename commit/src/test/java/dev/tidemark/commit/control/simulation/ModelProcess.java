@@ -119,6 +119,7 @@ final class ModelProcess implements Transport, LocalReplica {
                 disk.state,
                 raft != null && raft.leader != null ? disk.getLastId() : getLastEntry(),
                 disk.getMembership(disk.syncedCount, cluster.founders),
+                disk.getMembershipEntry(),
                 isLeading(),
                 gate.hasCaughtUp());
     }
