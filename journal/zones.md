@@ -39,6 +39,13 @@ The checkpoints must span one more zone than the log can lose. Three details cam
   that truncation was waiting for. A host now stays while its zone is needed, unless it is down and drained.
 - A replica that was copying held the log from timestamp 0, so nothing was truncated during a whole repair. It now holds the log from the checkpoint that it copies.
 
+Five log replicas need three checkpoints, so three workers must remain in an outage. `cluster start --nodes 9 --log-replicas 5` had only three in all.
+
+| Option | Result |
+|---|---|
+| Truncate below two checkpoints while a zone is down | Rejected. The third worker's checkpoint is then behind the log. Two lost disks would lose rows, also after the zone has returned and until it has copied, although five log replicas promise to survive two |
+| Give such a cluster six workers by default, and warn about other layouts before an outage | Chosen. Some log replicas then share their node with a worker |
+
 A placement of 0.4.0 with a partition in one zone blocks truncation until that partition has a copy elsewhere. Those repairs run in parallel.
 
 ## Judging a worker by progress

@@ -25,6 +25,7 @@ public final class InMemoryNetwork implements AutoCloseable {
     private final Map<NodeAddress, Node> nodes = new ConcurrentHashMap<>();
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, Lane> blockedLanesBySource = new ConcurrentHashMap<>();
     private final Map<NodeAddress, Long> delayMillisBySource = new ConcurrentHashMap<>();
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("in-memory-timeout", true), 5, TimeUnit.MILLISECONDS);
@@ -50,6 +51,11 @@ public final class InMemoryNetwork implements AutoCloseable {
         blockedLinks.add(new Link(source, target));
     }
 
+    /** Drops the requests and responses that {@code source} sends on {@code lane}. */
+    public void blockLane(NodeAddress source, Lane lane) {
+        blockedLanesBySource.put(source, lane);
+    }
+
     /** Drops all messages between {@code address} and other nodes. */
     public void isolateNode(NodeAddress address) {
         isolatedNodes.add(address);
@@ -62,6 +68,7 @@ public final class InMemoryNetwork implements AutoCloseable {
 
     public void healPartitions() {
         blockedLinks.clear();
+        blockedLanesBySource.clear();
         isolatedNodes.clear();
     }
 
@@ -73,7 +80,9 @@ public final class InMemoryNetwork implements AutoCloseable {
     private void deliver(
             Node source, Node target, Lane lane, Consumer<ByteWriter> encoder, Consumer<ByteReader> decoder) {
         boolean isolated = isolatedNodes.contains(source.address) || isolatedNodes.contains(target.address);
-        if (isolated || blockedLinks.contains(new Link(source.address, target.address)) || !source.isRunning()) {
+        boolean blocked = blockedLinks.contains(new Link(source.address, target.address))
+                || blockedLanesBySource.get(source.address) == lane;
+        if (isolated || blocked || !source.isRunning()) {
             return;
         }
         ByteWriter writer = new ByteWriter(256);

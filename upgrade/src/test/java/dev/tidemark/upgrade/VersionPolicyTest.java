@@ -46,6 +46,7 @@ class VersionPolicyTest {
                         : Map.of(1, ownReport, 2, createReport(other, maxVersion, ageMillis)),
                 0,
                 true,
+                List.of(),
                 FaultTolerance.NONE,
                 OWN_VERSIONS.min());
 

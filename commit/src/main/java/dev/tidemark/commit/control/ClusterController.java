@@ -153,14 +153,17 @@ public final class ClusterController {
     ClusterReport createReport() {
         Topology topology = getStateAsLeader().topology();
         NodeHealth health = assessHealth(topology);
+        Topology registered = registerNodes(topology);
+        Redundancy required = Redundancy.compute(registered, health, log.getReplicas(), options.replicationFactor());
+        boolean isAvailable = health.isAvailable(topology);
         return new ClusterReport(
                 topology,
                 log.getReplicas(),
                 health.reports(),
                 log.getState().lastTimestamp(),
-                health.isAvailable(topology)
-                        && createPlacement(registerNodes(topology), health).isBalanced(),
-                FaultTolerance.assess(topology, health, log.getReplicas(), options.replicationFactor()),
+                isAvailable && createPlacement(registered, health).isBalanced(),
+                isAvailable ? createPlacement(registered, health).listWaitReasons(required) : List.of(),
+                FaultTolerance.assess(topology, health, log, options.replicationFactor()),
                 log.getState().catalog().clusterVersion());
     }
 
@@ -204,7 +207,7 @@ public final class ClusterController {
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         hasBeenAvailable |= available;
-        tolerance = FaultTolerance.assess(state.topology(), health, logReplicas, options.replicationFactor());
+        tolerance = FaultTolerance.assess(state.topology(), health, log, options.replicationFactor());
         Topology registered = registerNodes(state.topology());
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
         truncationTimestamp = hasBeenAvailable ? Truncation.computeTimestamp(registered, health, required) : 0;
@@ -273,7 +276,7 @@ public final class ClusterController {
         receipts.forEach((nodeId, receipt) -> nodes.merge(
                 nodeId,
                 receipt.heartbeat().node(),
-                (known, configured) -> known.roles().isEmpty() ? known : configured));
+                (known, configured) -> known.roles().isEmpty() ? configured.withRoles(known.roles()) : configured));
         return new Topology(topology.version(), nodes, topology.replicas());
     }
 

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param logReplicas the current Raft membership
  * @param nodes the nodes that have sent a heartbeat to this leader, by id
  * @param balanced whether every partition is fully replicated and none remains to be moved
+ * @param waitReasons why partitions cannot move until a worker recovers or an operator acts
  */
 public record ClusterReport(
         Topology topology,
@@ -18,6 +19,7 @@ public record ClusterReport(
         Map<Integer, NodeReport> nodes,
         long lastTimestamp,
         boolean balanced,
+        List<String> waitReasons,
         FaultTolerance tolerance,
         int clusterVersion) {
     /** The last heartbeat of a node and its age. */

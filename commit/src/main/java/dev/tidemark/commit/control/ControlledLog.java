@@ -27,6 +27,9 @@ public interface ControlledLog {
     /** Returns whether the member at {@code address} currently acknowledges the leader's Raft requests. */
     boolean isReplicating(NodeAddress address);
 
+    /** Returns whether the member at {@code address} writes the leader's entries to its disk, so that it can be part of a majority. */
+    boolean isStoringEntries(NodeAddress address);
+
     CompletableFuture<?> changeReplicas(List<NodeAddress> replicas);
 
     /** Completes with true unless the host of {@code address} refuses a TCP connection, and never fails. */

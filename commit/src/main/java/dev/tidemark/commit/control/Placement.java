@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,6 +94,36 @@ final class Placement {
         return isSettled()
                 && IntStream.range(0, replicas.size())
                         .allMatch(partition -> listMissingHosts(partition).isEmpty());
+    }
+
+    /** Describes what keeps the placement from reaching the plan, other than copies in progress. */
+    List<String> listWaitReasons(Redundancy required) {
+        Set<String> reasons = new TreeSet<>();
+        if (plan.zonesByWorker().size() < replicationFactor) {
+            reasons.add("%d workers are up and replication-factor is %d; start or add one"
+                    .formatted(plan.zonesByWorker().size(), replicationFactor));
+        }
+        for (int partition = 0; partition < replicas.size(); partition++) {
+            List<Integer> target = plan.targets().get(partition);
+            replicas.get(partition).stream()
+                    .map(topology::getNode)
+                    .filter(host -> isNeededForZone(host, target, required))
+                    .forEach(host -> reasons.add(describeMissingZone(host.getZone())));
+            listMissingHosts(partition).stream()
+                    .filter(nodeId -> !hasSpaceForCopy(nodeId))
+                    .forEach(nodeId ->
+                            reasons.add("worker %d has no disk space for another partition".formatted(nodeId)));
+        }
+        return List.copyOf(reasons);
+    }
+
+    private String describeMissingZone(String zone) {
+        List<Integer> workerIds = topology.listNodes(Role.WORKER).stream()
+                .filter(node -> node.getZone().equals(zone))
+                .map(Node::id)
+                .toList();
+        return "zone %s keeps its last copies while its workers %s are down; start or drain them, or add one there"
+                .formatted(zone, workerIds);
     }
 
     private boolean isTargetDurable(int partition) {

@@ -162,6 +162,11 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     }
 
     @Override
+    public boolean isStoringEntries(NodeAddress address) {
+        return isReplicating(address) && nodes.get(address.port()).storingEntries;
+    }
+
+    @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
         assertThat(replicas).doesNotHaveDuplicates();
         if (replicas.size() < 3) {
@@ -204,6 +209,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
         boolean paused;
 
         boolean checkpointing = true;
+        boolean storingEntries = true;
         boolean serving = true;
         boolean hasGateway = true;
         Set<Long> stageIds = Set.of();

@@ -11,6 +11,7 @@ import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -44,7 +45,14 @@ class ZoneSimulationTest {
         startCluster(zones, logCount);
         invariants.checkConvergence();
         FaultTolerance initialTolerance = cluster.controller.createReport().tolerance();
-        assertThat(initialTolerance).isEqualTo(new FaultTolerance(logZoneFailureCount, 2, List.of(), false));
+        assertThat(initialTolerance)
+                .isEqualTo(new FaultTolerance(
+                        logZoneFailureCount,
+                        2,
+                        (int) zones.chars().distinct().count() - 1,
+                        List.of(),
+                        List.of(),
+                        false));
         setRunning("b", false);
         cluster.runFor(OUTAGE_TIME);
         assertTruncating();
@@ -93,10 +101,87 @@ class ZoneSimulationTest {
         cluster.controller.assignRoles(new AssignRoles(6, Set.of()));
         cluster.runFor(SETTLE_TIME);
         assertThat(cluster.getState().topology().listPartitions(6)).hasSize(16);
+        assertThat(cluster.controller.createReport().waitReasons())
+                .singleElement()
+                .asString()
+                .startsWith("zone c keeps its last copies while its workers [3] are down");
 
         cluster.nodes.get(3).running = true;
         cluster.runFor(SETTLE_TIME);
         invariants.checkConvergence();
+    }
+
+    @Test
+    void survivesNoZoneFailureWhileALogReplicaStoresNoEntries() {
+        startCluster("abcabc", 3);
+        cluster.nodes.get(3).storingEntries = false;
+        FaultTolerance tolerance = cluster.controller.createReport().tolerance();
+        assertThat(tolerance.getZoneFailureCount()).isZero();
+        assertThat(tolerance.stalledLogReplicas()).containsExactly(3);
+    }
+
+    @Test
+    void survivesNoZoneFailureWhileOneZoneHoldsAllLiveGateways() {
+        cluster = new SimulatedController(List.of("a", "b", "c"), 3);
+        cluster.nodes.values().forEach(node -> node.identity = node.identity.withRoles(Set.of(Role.LOG, Role.WORKER)));
+        Stream.of("a", "a", "b")
+                .forEach(zone -> cluster.addNode(Set.of(Role.GATEWAY)).setZone(zone));
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.controller.createReport().tolerance().getZoneFailureCount())
+                .isOne();
+        cluster.nodes.get(6).running = false;
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.controller.createReport().tolerance().getZoneFailureCount())
+                .isZero();
+    }
+
+    /** Three workers that host the same partitions turn out to share a zone while one of them is being drained. */
+    @Test
+    void adoptsTheZoneOfANodeThatIsBeingDrained() {
+        startCluster("xxxxxx", 3);
+        List<Integer> group = cluster.getState().topology().replicas().getLast();
+        cluster.nodes.values().forEach(node -> node.checkpointDelaySteps = 20);
+        cluster.runFor(ofSeconds(3));
+        int drainedId = Collections.max(group);
+        cluster.controller.assignRoles(new AssignRoles(drainedId, Set.of()));
+        cluster.nodes.forEach((id, node) -> node.setZone(group.contains(id) ? "a" : id % 2 == 0 ? "b" : "c"));
+        cluster.runFor(ofMillis(300));
+        assertThat(cluster.getState().topology().getNode(drainedId))
+                .extracting(Topology.Node::getZone, Topology.Node::roles)
+                .containsExactly("a", Set.of());
+        assertThat(cluster.controller.createReport().tolerance().partitionZoneFailureCount())
+                .isZero();
+        cluster.runFor(SETTLE_TIME);
+        invariants.checkConvergence();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsInvariantsWhileZonesReturnUnderDelaysAndLeaderChanges(int seed) {
+        Random random = new Random(new Random(seed).nextLong());
+        startCluster(
+                List.of("abcabc", "abcabcabc", "abcaba", "abcabcd", "abcdeab").get(random.nextInt(5)),
+                random.nextBoolean() ? 3 : 5);
+        for (int outage = 0; outage < 3; outage++) {
+            String zone = getZoneName(random.nextInt(3));
+            setRunning(zone, false);
+            cluster.runFor(SimulatedController.DOWN_TIMEOUT.plusMillis(random.nextInt(-2_000, 6_000)));
+            setRunning(zone, true);
+            for (int event = 0; event < 10; event++) {
+                FakeNode node = cluster.nodes.get(1 + random.nextInt(cluster.nodes.size()));
+                switch (random.nextInt(4)) {
+                    case 0 -> changeLeader();
+                    case 1 -> node.adoptingTopologies ^= true;
+                    default -> node.heartbeatDelaySteps = random.nextInt(30);
+                }
+                cluster.runFor(ofMillis(100 + random.nextInt(1_500)));
+            }
+            cluster.nodes.values().forEach(node -> node.adoptingTopologies = true);
+        }
+        cluster.nodes.values().forEach(node -> node.heartbeatDelaySteps = 0);
+        cluster.runFor(SETTLE_TIME);
+        invariants.checkConvergence();
+        assertTruncating();
     }
 
     @Test

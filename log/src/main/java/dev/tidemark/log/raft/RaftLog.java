@@ -207,6 +207,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return member.equals(address) || (current != null && current.isReplicating(member));
     }
 
+    /** On the leader, returns whether the member at {@code member} has synced all entries, or some within the last seconds. */
+    public boolean isStoringEntries(NodeAddress member) {
+        RaftReplica current = replica;
+        return member.equals(address) || (current != null && current.isStoringEntries(member));
+    }
+
     @VisibleForTesting
     ReplicaStore getStore() {
         return parts.store();

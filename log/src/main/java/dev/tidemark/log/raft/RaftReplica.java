@@ -244,6 +244,10 @@ final class RaftReplica implements AutoCloseable {
         return rpcClient.hasRecentAcknowledgment(member);
     }
 
+    boolean isStoringEntries(NodeAddress member) {
+        return rpcClient.isStoringEntries(member);
+    }
+
     /** One thread calls this periodically after {@link #start}. A leader that is slow, or whose disk cannot keep up, hands over. */
     void runTick() {
         pauseDetector.recordTick(System.nanoTime());

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends JRaft's requests over the {@link Transport}, which connects on demand. Entries travel on the replication lane,
@@ -39,6 +40,9 @@ final class RaftRpcClient implements RpcClient {
     /** Outlasts the longest candidacy, which {@link RaftTimers} ends. */
     private static final long VOTE_TIMEOUT_MILLIS = 5000;
 
+    /** Outlasts an {@code fsync} on a busy disk. */
+    private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Transport transport;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
@@ -48,6 +52,11 @@ final class RaftRpcClient implements RpcClient {
     private final AtomicLong announcedCommitIndex = new AtomicLong();
 
     private final Map<NodeAddress, Long> acknowledgmentNanosByPeer = new ConcurrentHashMap<>();
+
+    private final Map<NodeAddress, StoredEntry> storedEntriesByPeer = new ConcurrentHashMap<>();
+
+    /** The last entry that a follower has acknowledged, and when. */
+    private record StoredEntry(long index, long nanos) {}
 
     private record Peer(NodeAddress address, AtomicLong inFlightBytes) {}
 
@@ -72,6 +81,12 @@ final class RaftRpcClient implements RpcClient {
         Long nanos = acknowledgmentNanosByPeer.get(peer);
         return nanos != null
                 && System.nanoTime() - nanos < TimeUnit.MILLISECONDS.toNanos(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
+    }
+
+    boolean isStoringEntries(NodeAddress peer) {
+        return storedEntriesByPeer.get(peer) instanceof StoredEntry stored
+                && (stored.index() >= getLastSentEntry().index()
+                        || System.nanoTime() - stored.nanos() < STORAGE_TIMEOUT_NANOS);
     }
 
     @Override
@@ -124,6 +139,7 @@ final class RaftRpcClient implements RpcClient {
             if (!isReplication && result instanceof AppendEntriesResponse heartbeat && heartbeat.getSuccess()) {
                 acknowledgmentNanosByPeer.put(peer.address(), System.nanoTime());
             }
+            recordStoredEntries(peer.address(), request, result);
             // JRaft's callback is not reentrant, so it must not run within this method.
             if (isAtTail
                     && isRegistered.get()
@@ -165,6 +181,17 @@ final class RaftRpcClient implements RpcClient {
 
     @Override
     public void shutdown() {}
+
+    /** A follower answers a request without entries from memory, also while its disk hangs. */
+    private void recordStoredEntries(NodeAddress peer, Object request, @Nullable Message response) {
+        if (request instanceof AppendEntriesRequest append
+                && append.getEntriesCount() > 0
+                && response instanceof AppendEntriesResponse acknowledgment
+                && acknowledgment.getSuccess()) {
+            storedEntriesByPeer.put(
+                    peer, new StoredEntry(append.getPrevLogIndex() + append.getEntriesCount(), System.nanoTime()));
+        }
+    }
 
     private void recordAppend(AppendEntriesRequest request) {
         announcedCommitIndex.accumulateAndGet(request.getCommittedIndex(), Math::max);

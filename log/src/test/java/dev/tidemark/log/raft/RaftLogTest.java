@@ -37,6 +37,29 @@ class RaftLogTest {
     }
 
     @Test
+    void noticesAFollowerThatAcknowledgesHeartbeatsButNoEntries() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            List<NodeAddress> followers =
+                    cluster.listOthers(cluster.awaitConvergence().address());
+            NodeAddress stalled = followers.getFirst();
+            cluster.getNetwork().blockLane(stalled, Lane.REPLICATION);
+            cluster.commitEntries(1, 10);
+            waitUntil("only one follower stores no entries", () -> {
+                RaftLog leader = cluster.awaitLeader().log();
+                return leader.isReplicating(stalled)
+                        && !leader.isStoringEntries(stalled)
+                        && leader.isStoringEntries(followers.getLast());
+            });
+
+            cluster.getNetwork().healPartitions();
+            cluster.commitEntries(1, 10);
+            waitUntil(
+                    "the follower stores entries",
+                    () -> cluster.awaitLeader().log().isStoringEntries(stalled));
+        }
+    }
+
+    @Test
     void replicatesOnlyEntriesWithTheExpectedTermAndTimestamp() {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
             LogEntry first = cluster.commitEntries(1, 10).getFirst();

@@ -1,9 +1,9 @@
 package dev.tidemark.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;
 import dev.tidemark.commit.control.FaultTolerance;
@@ -11,6 +11,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.core.VersionRange;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,10 @@ record ClusterStatus(
         return Stream.of(
                         checkLogZones(topology),
                         checkZoneSettings(topology),
+                        tolerance.logZoneFailureCount() > 0 ? checkOtherRoles(topology) : Stream.<String>empty(),
                         checkTruncation(tolerance),
+                        tolerance.stalledLogReplicas().stream()
+                                .map("log replica %d stores no entries; check its disk and network"::formatted),
                         tolerance.stalledWorkers().stream()
                                 .map(
                                         "worker %d counts as down, because its checkpoints do not keep up; check its disk"
@@ -86,8 +90,7 @@ record ClusterStatus(
     }
 
     private static Stream<String> checkLogZones(Topology topology) {
-        Multiset<String> zones = HashMultiset.create(
-                topology.listNodes(Role.LOG).stream().map(Node::getZone).toList());
+        Multiset<String> zones = countNodesByZone(topology, Role.LOG);
         return zones.entrySet().stream()
                 .filter(zone -> 2 * zone.getCount() >= zones.size())
                 .map(zone -> "zone %s holds %s of the log replicas (%d of %d), so its failure stops the cluster"
@@ -95,8 +98,34 @@ record ClusterStatus(
                                 zone.getElement(),
                                 2 * zone.getCount() > zones.size() ? "a majority" : "half",
                                 zone.getCount(),
-                                zones.size()))
-                .sorted();
+                                zones.size()));
+    }
+
+    /** Finds the zones whose failure the log survives, but not the gateways or the truncation. */
+    private static Stream<String> checkOtherRoles(Topology topology) {
+        int checkpointCount = topology.replicas().stream()
+                .mapToInt(List::size)
+                .reduce(Math.ceilDiv(topology.listNodes(Role.LOG).size(), 2), Math::min);
+        List<String> warnings = new ArrayList<>();
+        Multiset<String> gatewayZones = countNodesByZone(topology, Role.GATEWAY);
+        if (gatewayZones.elementSet().size() == 1) {
+            warnings.add("zone %s holds all gateways, so its failure stops the cluster"
+                    .formatted(gatewayZones.iterator().next()));
+        }
+        Multiset<String> workerZones = countNodesByZone(topology, Role.WORKER);
+        workerZones.forEachEntry((zone, workerCount) -> {
+            if (workerZones.size() - workerCount < checkpointCount) {
+                warnings.add(
+                        "the log would grow during an outage of zone %s: truncation needs %d workers, and the other zones have %d"
+                                .formatted(zone, checkpointCount, workerZones.size() - workerCount));
+            }
+        });
+        return warnings.stream();
+    }
+
+    private static Multiset<String> countNodesByZone(Topology topology, Role role) {
+        return TreeMultiset.create(
+                topology.listNodes(role).stream().map(Node::getZone).toList());
     }
 
     private static Stream<String> checkZoneSettings(Topology topology) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the controller while it moves partitions and log replicas, and prints its progress. */
@@ -76,11 +77,14 @@ public final class MembershipChange {
         boolean finished = Polling.waitUntil(TIMEOUT, () -> {
             ClusterReport report = client.getReport();
             String progress = "node %d hosts %d partitions and is %s log replica; %s"
-                    .formatted(
-                            nodeId,
-                            report.topology().listPartitions(nodeId).size(),
-                            isLogReplica(report, nodeId) ? "a" : "no",
-                            describeReplicas(report));
+                            .formatted(
+                                    nodeId,
+                                    report.topology().listPartitions(nodeId).size(),
+                                    isLogReplica(report, nodeId) ? "a" : "no",
+                                    describeReplicas(report))
+                    + report.waitReasons().stream()
+                            .map("\n  waiting: %s"::formatted)
+                            .collect(Collectors.joining());
             if (!progress.equals(lastProgress)) {
                 System.err.println(progress);
                 lastProgress = progress;

@@ -19,6 +19,9 @@ public final class Layout {
     private static final int MAX_NODE_COUNT = 200;
     private static final int WORKER_GROUP_SIZE = 3;
 
+    /** Truncating such a log needs three checkpoints, so three workers must remain when a node or a zone fails. */
+    private static final int LARGE_LOG_REPLICA_COUNT = 5;
+
     private Layout() {}
 
     /**
@@ -35,6 +38,9 @@ public final class Layout {
         int gatewayCount = checkCount("--gateways", Objects.requireNonNullElse(gateways, otherCount), nodeCount);
         int defaultWorkerCount =
                 uniform || gatewayCount < otherCount ? otherCount : otherCount - otherCount % WORKER_GROUP_SIZE;
+        if (logCount >= LARGE_LOG_REPLICA_COUNT) {
+            defaultWorkerCount = Math.clamp(2 * WORKER_GROUP_SIZE, defaultWorkerCount, nodeCount);
+        }
         int workerCount = checkCount("--workers", Objects.requireNonNullElse(workers, defaultWorkerCount), nodeCount);
         if (logCount + workerCount + gatewayCount < nodeCount) {
             throw new OperatorException(

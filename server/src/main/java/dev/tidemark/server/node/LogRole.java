@@ -112,6 +112,11 @@ final class LogRole implements ControlledLog, AutoCloseable {
     }
 
     @Override
+    public boolean isStoringEntries(NodeAddress address) {
+        return log.isStoringEntries(address);
+    }
+
+    @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
         return log.changeReplicas(replicas);
     }

@@ -166,7 +166,8 @@ final class NodeServer implements AutoCloseable {
         Gauge.builder(
                         "tidemark.cluster.zone.failures.survived",
                         () -> controller.getTolerance().getZoneFailureCount())
-                .description("How many further zones can fail while the log and every partition keep serving")
+                .description(
+                        "How many further zones can fail while the log, every partition and a gateway keep serving")
                 .register(registry);
         Gauge.builder(
                         "tidemark.cluster.stalled.workers",

@@ -38,11 +38,39 @@ class ClusterStatusTest {
                 .allMatch(warning -> warning.startsWith(expectedWarning));
     }
 
+    /** Each character is the zone of one node. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            abc   | abc   | ab |
+            abcab | abcab | ab |
+            abc   | abc   | aa | zone a holds all gateways
+            abcab | abca  | ab | the log would grow during an outage of zone a: truncation needs 3 workers, and the other zones have 2
+            """)
+    void warnsAboutRolesThatDependOnOneZone(
+            String logZones, String workerZones, String gatewayZones, String expectedWarning) {
+        Map<Integer, Topology.Node> nodes = new TreeMap<>();
+        Map.of(Role.LOG, logZones, Role.WORKER, workerZones, Role.GATEWAY, gatewayZones)
+                .forEach((role, zones) -> {
+                    for (char zone : zones.toCharArray()) {
+                        int id = nodes.size() + 1;
+                        nodes.put(
+                                id,
+                                new Topology.Node(id, new NodeAddress("host", id), Set.of(role), String.valueOf(zone)));
+                    }
+                });
+        assertThat(ClusterStatus.listWarnings(
+                        new Topology(1, nodes, List.of()), new FaultTolerance(1, 2, 1, List.of(), List.of(), false)))
+                .hasSize(expectedWarning == null ? 0 : 1)
+                .allMatch(warning -> warning.startsWith(expectedWarning));
+    }
+
     @Test
     void warnsAboutBlockedTruncationAndStalledWorkers() {
-        assertThat(ClusterStatus.listWarnings(Topology.UNINITIALIZED, new FaultTolerance(1, 1, List.of(4), true)))
+        assertThat(ClusterStatus.listWarnings(
+                        Topology.UNINITIALIZED, new FaultTolerance(1, 1, 1, List.of(2), List.of(4), true)))
                 .satisfiesExactly(
                         warning -> assertThat(warning).startsWith("the log grows"),
+                        warning -> assertThat(warning).startsWith("log replica 2 stores no entries"),
                         warning -> assertThat(warning).startsWith("worker 4 counts as down"));
     }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.transport.NodeAddress;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LayoutTest {
@@ -30,6 +31,21 @@ class LayoutTest {
         assertThat(layout.getFirst()).containsOnly(GATEWAY);
         assertThat(layout.subList(1, 7)).containsOnly(Set.of(GATEWAY, WORKER));
         assertThat(layout.subList(7, 10)).containsOnly(Set.of(LOG));
+    }
+
+    @Test
+    void leavesThreeWorkersToFiveLogReplicasWhenAZoneFails() {
+        for (int nodeCount = 5; nodeCount <= 15; nodeCount++) {
+            List<Set<Role>> layout = Layout.assignRoles(nodeCount, 5, null, null);
+            for (int failedZone = 0; failedZone < 3; failedZone++) {
+                int zone = failedZone;
+                assertThat(IntStream.range(0, nodeCount)
+                                .filter(index ->
+                                        index % 3 != zone && layout.get(index).contains(WORKER)))
+                        .as("workers of %s outside zone %d", layout, zone)
+                        .hasSizeGreaterThanOrEqualTo(3);
+            }
+        }
     }
 
     @Test
