@@ -12,6 +12,7 @@ returned, and after a power loss one missing machine of five did. No restarted d
 |---|---|
 | Remove the silent member, which keeps the quorum | Chosen. The gate's rule stays as it is. |
 | The same, on missing node heartbeats alone | The removal needs both other members. If the silent node still replicates and another does not, it would stop the log. So it also requires that Raft gets no answer. |
+| The same, without a commit beforehand | Refuted by the independent tester, a model. A follower whose `fsync` hangs still answers heartbeats. The removal then could not commit, and kept the log stopped after the silent member had returned. The leader now commits a barrier first, and checks that the silent member has not helped. |
 | Let the remaining member and the returning one elect a leader | Then the other member and an old disk cannot know whether that has happened. This is the price of the removal: until the third is a member again, both others are needed. |
 | Two of three after a simultaneous power loss | Unsafe. "B is current" and "B is old, and only the absent A shares its last entries" look the same to B and C. The log still waits. |
 
@@ -43,7 +44,7 @@ ordinary restart keeps the stronger guarantee.
 
 ## What the simulation found
 
-It runs about 2,000 seeds per second on four cores. Its random faults found no lost commit, but [two scripted interleavings](bug-rejoin-ignores-leaving-candidate.md) refuted the argument for all members. These seeds made no progress after healing:
+30,000 seeds take a minute on four cores of a busy machine. Its random faults found no lost commit, but [two scripted interleavings](bug-rejoin-ignores-leaving-candidate.md) refuted the argument for all members. These seeds made no progress after healing:
 
 | Seed at the time | Cause | Fix |
 |---|---|---|

@@ -188,7 +188,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     public CompletableFuture<Empty> changeReplicas(List<NodeAddress> replicas) {
         return callReplica(current -> {
             CompletableFuture<Empty> result = new CompletableFuture<>();
-            return CompletableFuture.runAsync(() -> current.changeReplicas(replicas, result), scheduler)
+            return current.confirmRemovals(replicas)
+                    .thenRunAsync(() -> current.changeReplicas(replicas, result), scheduler)
                     .thenCompose(started -> result);
         });
     }
@@ -201,7 +202,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         parts.gate().overrideGate();
     }
 
-    /** On the leader, returns whether the member at {@code member} has acknowledged a heartbeat within the election timeout. */
+    /** On the leader, returns whether the member at {@code member} has acknowledged a request within the election timeout. */
     public boolean isReplicating(NodeAddress member) {
         RaftReplica current = replica;
         return member.equals(address) || (current != null && current.isReplicating(member));

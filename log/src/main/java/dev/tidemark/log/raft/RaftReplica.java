@@ -199,6 +199,26 @@ final class RaftReplica implements AutoCloseable {
                 node.getGroupId(), parts.store().getStateFile().getState().term());
     }
 
+    /**
+     * Completes once the log has committed without the silent members that {@code replicas} omits. Otherwise their removal could not
+     * commit either, and would keep the log stopped after they return.
+     */
+    CompletableFuture<?> confirmRemovals(List<NodeAddress> replicas) {
+        Leadership leadership = stateMachine.findLeadership();
+        List<NodeAddress> followers = leadership == null ? List.of() : leadership.listFollowers();
+        List<NodeAddress> silent = followers.stream()
+                .filter(member -> !replicas.contains(member) && !isReplicating(member))
+                .toList();
+        return silent.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : commitBarrier().thenRun(() -> {
+                    if (silent.stream().anyMatch(this::isReplicating)) {
+                        throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "one of " + silent + " replicates again");
+                    }
+                });
+    }
+
     /** Takes JRaft's lock, so it may block. A leader does not remove itself; see {@link #acceptsProposals}. */
     void changeReplicas(List<NodeAddress> replicas, CompletableFuture<Empty> result) {
         requireLeader(stateMachine.findLeadership() != null);

@@ -136,7 +136,7 @@ final class RaftRpcClient implements RpcClient {
         call.whenComplete((response, failure) -> {
             peer.inFlightBytes().addAndGet(-sizeBytes);
             Message result = failure == null ? response.decodeMessage() : null;
-            if (!isReplication && result instanceof AppendEntriesResponse heartbeat && heartbeat.getSuccess()) {
+            if (result instanceof AppendEntriesResponse append && append.getSuccess()) {
                 acknowledgmentNanosByPeer.put(peer.address(), System.nanoTime());
             }
             recordStoredEntries(peer.address(), request, result);

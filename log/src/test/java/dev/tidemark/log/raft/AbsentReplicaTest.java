@@ -9,6 +9,7 @@ import dev.tidemark.log.OverrideTerms;
 import dev.tidemark.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,23 @@ class AbsentReplicaTest {
                                 .contains("empty or damaged"));
             }
             cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
+            commitEntries(cluster);
+        }
+    }
+
+    @Test
+    void removalThatCannotCommitDoesNotKeepTheLogStopped() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            commitEntries(cluster);
+            LogCluster.Replica leader = cluster.awaitLeader();
+            NodeAddress silent = cluster.listOthers(leader.address()).getFirst();
+            cluster.getNetwork().isolateNode(silent);
+            waitUntil("the follower is silent", () -> !leader.log().isReplicating(silent));
+            cluster.killReplica(cluster.listOthers(leader.address()).getLast());
+
+            assertThat(leader.log().changeReplicas(cluster.listOthers(silent)))
+                    .failsWithin(Duration.ofMillis(LogCluster.TIMEOUT_MILLIS));
+            cluster.getNetwork().healPartitions();
             commitEntries(cluster);
         }
     }
