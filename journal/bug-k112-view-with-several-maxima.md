@@ -35,6 +35,7 @@ at any age. With three nodes on four busy cores, 200 sessions and a timeout of 3
 
 **Open.** Writes that cannot be folded still queue for the 5% of the time that reservations of ranges get. With 56 maxima, or with `format`, 100 sessions
 waited for about 30 s. The former probably exceed the budget for evaluation, and timed out more often than before (60 against 39, one run).
-Removing the unselected maxima from the plan was not attempted.
+Removing the unselected maxima from the plan was not attempted. Since such statements [share a reservation](reservations.md), 200 sessions with `format` wait for up to 10 s
+instead of 15 s. Those with 57 maxima still time out.
 
 **Test.** `SeveralMaximaFoldTest`. `ContendedWriteProgressTest.writesThatReadViewWithManyMaximaCommitBesideWriters` may still fail.

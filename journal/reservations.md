@@ -1,0 +1,35 @@
+# One table of reservations
+
+**Problem.** In 0.4.0 five mechanisms deferred commits: reservations of reads and of the catalog, leases of joined rows, the queue of staged commits, and claims.
+Each had its own priority rule and timeout, and gateways polled for the end of some. Nothing bounded their combined wait.
+
+**Decision.** Each is a row of `ReservationTable`, with an owner, an age, a scope and a deadline. `CommitScheduler` has the one queue of waiters, and `Sequencer` validates,
+schedules and appends. [The manual](../docs/sequencer.md#reservations) states the rules, and `ReservationInvariant` checks them in every simulation of commits.
+
+- Age alone cannot be the priority. Small commits wait in the sequencer for `READS` and for `KEYS`, so a holder of those must not wait for an older stage.
+- Statements that do not change each other's reads share a reservation of a range. That made it possible to charge the short reservations of the newest row too ([K111](bug-k111-newest-row-reservations.md)).
+- Row locks stay in [their own table](row-locks.md). They defer no commit.
+
+**Wrong guesses.**
+
+- We expected a chain of overlapping reservations to defer a commit without bound. It ends by itself unless the readers also have conflicts of their own, so the first scenario passed without the bound.
+- A waiter often needs no reservation of its own, because it commits under that of a holder. Counting grants therefore says little about progress.
+- Waiting for the refill of a queue head before a grant serialized statements that cannot be folded. Only a request that needs the refill waits for it now.
+
+**Measurements.** Four cores of a host with a load average of 220 to 350, 15 s a run, two runs each. The runs differ so much that only the first and the fifth row show a clear effect.
+Each cell has the commits of the contended statement and its longest wait.
+
+| Load | 0.4.0 | One table |
+|---|---|---|
+| 1 node, 20 writers, 20 sessions append a row computed from the newest | 1,892, 0.3 s; 1,426, 0.6 s | 526, 2.5 s; 243, 6.1 s |
+| The same, 100 sessions copy the newest row | 908, 4.3 s; 1,183, 6.1 s | 2,947, 5.3 s; 373, 15 s |
+| The same, 100 sessions read a sum through `format` | 10,587, 1.7 s; 5,326, 2.6 s | 7,802, 2.0 s; 4,283, 3.6 s |
+| The same, 100 sessions read a view of many maxima | 2,438, 4.9 s; 1,251, 7.8 s | 2,328, 2.6 s; 181, 19 s |
+| 3 nodes, 150 writers, 200 sessions read a sum through `format` | 596, 15 s; 252, 15 s | 1,897, 8.8 s; 1,430, 10 s |
+| The same, 200 sessions read 57 maxima | 88 and 112 errors (one run) | 255 and 42 errors; 68 and 132 errors |
+
+The first row is the cost of the 5% limit. The inserts' median latency there was 10 and 12 ms before, and 4 and 12 ms after. The second runs of rows 2 and 4 coincided with
+a peak of the host's load, and a regression is not ruled out.
+
+**Open.** [K112](bug-k112-view-with-several-maxima.md) remains for dozens of maxima. [K58](bug-k58-delete-relative-to-maximum.md) is unchanged: a sweep that stores a `max()` under
+inserts would need a reservation of the whole table for seconds.
