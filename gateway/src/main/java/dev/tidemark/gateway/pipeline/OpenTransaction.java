@@ -169,8 +169,8 @@ final class OpenTransaction extends AdmittedExecution {
                 if (transaction.retainsStatement(statement.planner())) {
                     addRetainedBytes(statementBytes);
                 }
-                if (e.getState().isDataError() && transaction.getReadTimestamp() != 0) {
-                    resources.settings().setCommitTimestamp(transaction.getReadTimestamp());
+                if (e.getState().isDataError() && transaction.getErrorTimestamp() != 0) {
+                    resources.settings().setCommitTimestamp(transaction.getErrorTimestamp());
                 }
                 throw e;
             } finally {

@@ -205,6 +205,11 @@ public final class ClusterTransaction implements Transaction {
     }
 
     @Override
+    public long getErrorTimestamp() {
+        return state.hasLaterCatalog() ? 0 : getReadTimestamp();
+    }
+
+    @Override
     public Progress getProgress() {
         return state.getProgress();
     }

@@ -67,6 +67,11 @@ public interface Transaction extends ClusterExecution {
         return false;
     }
 
+    /** Returns the timestamp at which the error of the last buffered write holds, or 0 if it may follow from DDL after the snapshot. */
+    default long getErrorTimestamp() {
+        return getReadTimestamp();
+    }
+
     /** Undoes all but the first {@code writeCount} buffered writes. */
     void rollBackTo(int writeCount);
 

@@ -204,7 +204,7 @@ final class TransactionSnapshot implements AutoCloseable {
         var _ = fail(ReceivedResult.CONFLICT);
         current.advanceOrClose(latest);
         reopen(current);
-        state.moveSnapshot(latest.timestamp());
+        state.moveSnapshot(latest);
         return true;
     }
 

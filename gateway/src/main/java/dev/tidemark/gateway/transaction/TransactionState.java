@@ -43,6 +43,8 @@ public final class TransactionState implements AutoCloseable {
     /** Holds the snapshot for open cursors, which may outlive its evaluator. */
     private @Nullable HistoryHold snapshot;
 
+    private long snapshotCatalogVersion;
+
     private final AtomicInteger attemptCount = new AtomicInteger();
     private final AtomicInteger reservationCount = new AtomicInteger();
     private final AtomicLong foldedUpdateCount = new AtomicLong();
@@ -106,11 +108,18 @@ public final class TransactionState implements AutoCloseable {
                     "AS OF timestamp " + timestamp + " is later than the last commit timestamp " + latest.timestamp());
         }
         snapshot = getCluster().holdHistory(timestamp);
+        snapshotCatalogVersion = latest.catalog().version();
         return latest.withTimestamp(timestamp);
     }
 
-    void moveSnapshot(long timestamp) {
-        Objects.requireNonNull(snapshot).moveTo(timestamp);
+    void moveSnapshot(ClusterSnapshot later) {
+        Objects.requireNonNull(snapshot).moveTo(later.timestamp());
+        snapshotCatalogVersion = later.catalog().version();
+    }
+
+    /** Returns whether the statements are planned under a catalog from after the snapshot. */
+    boolean hasLaterCatalog() {
+        return catalog.version() > snapshotCatalogVersion;
     }
 
     void releaseSnapshot() {

@@ -38,6 +38,27 @@ class CommitPipelineTest extends ProtocolFixture {
         assertThat(observer.queryRow("SELECT sum(v) FROM t")).isEqualTo("2");
     }
 
+    @Test
+    void errorOfAConstraintFromAfterTheSnapshotHasNoTimestamp() {
+        client.runQuery("SAVEPOINT a");
+        assertThat(client.runQuery(formatInsert(0))).isEqualTo("E(23505) Z(E)");
+        assertThat(client.getParameter("tidemark.commit_timestamp"))
+                .isEqualTo(client.getParameter("tidemark.read_timestamp"));
+        client.runQuery("ROLLBACK; SET tidemark.pipeline_mode = 'atomic'; " + INCREMENT);
+        long commitTimestamp = client.getCommitTimestamp();
+        observer.runQuery(INCREMENT);
+        client.runQuery("BEGIN; SELECT FROM t WHERE id = -1");
+        observer.runQuery("ALTER TABLE t ADD CONSTRAINT small CHECK (v < 100)");
+        try {
+            // A new session makes the gateway of the client learn of the constraint.
+            connect(1).close();
+            assertThat(client.runQuery("UPDATE t SET v = 100 WHERE id = 0")).isEqualTo("E(23514) Z(E)");
+            assertThat(client.getCommitTimestamp()).isEqualTo(commitTimestamp);
+        } finally {
+            observer.runQuery("ALTER TABLE t DROP CONSTRAINT small");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 20_000})
     void failedStatementKeepsExactlyTheSavepointsBeforeIt(int rowCount) {
