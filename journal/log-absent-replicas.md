@@ -63,3 +63,15 @@ Random faults do not build a candidate whose term is far ahead, so that case is 
 
 Every log node votes, so the controller chooses only whom to remove first, and whether a drained member must stay. Leaving a fourth log node in three zones without a vote would let the log survive any zone.
 That was not built: `add-node` and `wait-for-node` would report a replica that protects nothing, and an existing membership of four would lower its quorum. The status warns instead.
+
+## Under the history checker
+
+All runs shared four cores of a machine with a load average of 130 to 270.
+
+| Nodes | Load | Faults | Statements | Result |
+|---|---|---|---|---|
+| 3 | 6 sessions, 20/s | 7, among them `absent_replica` twice, `slow_node` and `overlap` | 9,722 | No violation. `absent_replica` stalled writes for 18 s, nearly all of it while the JVMs started. The slow leader handed over after 4.7 s. |
+| 5 | The same | 1 | 2,700 | Ended by two violations on resubmitted locking reads, which the tester of locks traced to the checker. |
+| 3 and 5, twice each | 32 sessions, 100/s | 3 to 5 each | 17,000 to 33,000 each | No wrong answer, but each run failed with `starvation`: sweeps and pipelines exceeded the clients' timeout of 20 s. The cores were saturated, and the median write of the runs on three nodes took over 100 ms. 0.4.0 was not run for comparison. |
+
+The logs of three saturated runs were searched, and had no transfer for slowness.
