@@ -45,7 +45,7 @@ final class LockingBinder {
         int parameterIndex = context.getLockedQueries().getParameterIndex(clauses);
         BoundQuery unskipped = replaceRelation(query, excludeSkippedRows(query.relation(), targets, parameterIndex));
         BoundQuery limited = limiter.apply(unskipped);
-        Relation relation = breakTiesByKey(limited.relation());
+        Relation relation = breakTies(limited.relation(), limited != unskipped);
         context.getLockedQueries()
                 .put(clauses, new LockedRows(targets, relation, limited != unskipped, parameterIndex));
         return replaceRelation(limited, relation);
@@ -120,14 +120,22 @@ final class LockingBinder {
         return new BoundQuery(relation, query.names(), query.outputs(), query.order(), query.origins());
     }
 
-    /** The locked rows are found by a plan of their own, whose LIMIT must keep the same rows as that of the statement. */
-    private static Relation breakTiesByKey(Relation relation) {
-        Relation mapped = Relations.mapInputs(relation, LockingBinder::breakTiesByKey);
+    /**
+     * The locked rows are found by a plan of their own, whose LIMITs must keep the same rows as those of the statement.
+     *
+     * @param isOwnLimit whether {@code relation} is the LIMIT of the locking query, whose rows with equal keys have the same locks
+     */
+    private Relation breakTies(Relation relation, boolean isOwnLimit) {
+        Relation mapped = Relations.mapInputs(relation, input -> breakTies(input, false));
         if (!(mapped instanceof Relation.TopK topK)) {
             return mapped;
         }
         BitSet inputIds = Relations.getOutputIds(topK.input());
-        List<Expression.Column> keys = listScans(topK.input()).stream()
+        List<Relation.Scan> scans = listScans(topK.input());
+        if (!isOwnLimit && !scans.stream().allMatch(scan -> hasColumns(scan, inputIds))) {
+            return Repeatability.breakAllTies(context.getPlanning(), topK);
+        }
+        List<Expression.Column> keys = scans.stream()
                 .filter(scan -> hasColumns(scan, inputIds))
                 .flatMap(scan -> scan.getColumns(scan.table().primaryKey()).stream())
                 .toList();

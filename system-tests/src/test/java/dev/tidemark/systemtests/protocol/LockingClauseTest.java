@@ -150,6 +150,24 @@ class LockingClauseTest extends ProtocolFixture {
         }
     }
 
+    /** Without a total order, the LIMIT of {@code subquery} keeps the row of the partition that answers first. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(id) FROM wide WHERE id <= 60 GROUP BY id % 20 LIMIT 1",
+                "SELECT DISTINCT id % 20 + 1 FROM wide WHERE id <= 60 LIMIT 1",
+                "SELECT id FROM wide WHERE id <= 30 UNION SELECT id FROM wide WHERE id BETWEEN 20 AND 60 LIMIT 1"
+            })
+    void locksTheRowThatItReturns(String subquery) {
+        for (int count = 0; count < 10; count++) {
+            client.runQuery(BEGIN);
+            String id = client.queryRow("SELECT id FROM wide WHERE id = (" + subquery + ") FOR UPDATE");
+            assertThat(observer.runQuery("SELECT FROM wide WHERE id = " + id + " FOR UPDATE NOWAIT"))
+                    .isEqualTo("E(55P03) Z(I)");
+            client.runQuery("ROLLBACK");
+        }
+    }
+
     @Test
     void skipsMoreRowsThanOneRequestHolds() {
         client.runQuery("BEGIN; SELECT count(*) FROM (SELECT FROM wide WHERE id <= 5000 FOR UPDATE) s");
