@@ -74,3 +74,4 @@ only the rows that it returned, and only until a fast reply, which proves the re
 - An autocommit write that waited for a lock survived its session, with the locks that it already had. A disconnect now cancels that wait.
 - After a holder of several rows ended, waiters resumed row by row, so a younger waiter of one row took another from an older one. Two alternating sweeps starved a locker for 11 to 26 s. The oldest of all now resumes first.
 - An autocommit claim with a locking subquery made 4 claims in 15 s beside workers that made 1,465. It may not skip, so this remains, and the manual says not to mix the two.
+- A nested LIMIT over `GROUP BY`, `DISTINCT` or `UNION` had no key to break its ties, so the plan of the candidates and that of the statement kept different rows in about half of the runs, and the returned row had no lock. Such a LIMIT now gets a total order.

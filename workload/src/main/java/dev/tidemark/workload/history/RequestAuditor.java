@@ -16,6 +16,7 @@ import java.util.concurrent.DelayQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the outcome of a request never changes, before and after the outcome retention: it looks the id up, sends
@@ -31,6 +32,9 @@ final class RequestAuditor implements AutoCloseable {
     private final HistoryRun run;
     private final RandomGenerator random;
     private final Map<ConnectionKey, HistoryConnection> connections = new HashMap<>();
+
+    /** Present if the last operation started with a locking query, which runs again and takes its locks in any submission. */
+    private LockAttempts.@Nullable Attempt lockAttempt;
 
     private record ConnectionKey(Database database, boolean atomicMode) {}
 
@@ -187,8 +191,12 @@ final class RequestAuditor implements AutoCloseable {
 
     private Reply sendOperation(String label, Database database, ResolvedRequest request, Operation operation)
             throws SQLException {
-        Reply reply = connectToGateway(database, request)
-                .sendSubmission(request.submission().replaceOperation(operation));
+        HistoryConnection connection = connectToGateway(database, request);
+        lockAttempt = run.lockAttempts().beginAttempt(operation.getStatements(), System.nanoTime());
+        Reply reply = connection.sendSubmission(request.submission().replaceOperation(operation));
+        if (lockAttempt != null) {
+            lockAttempt.recordReply(reply);
+        }
         run.countEnding(getLabel(label, request), reply.getEnding());
         return reply;
     }
@@ -207,9 +215,10 @@ final class RequestAuditor implements AutoCloseable {
         return connection;
     }
 
-    /** Returns whether {@code reply} is a transient error, or one that the age of the request explains. */
+    /** Returns whether {@code reply} is a transient error, or one that the age of the request or another's row lock explains. */
     private boolean isInconclusive(ResolvedRequest request, Reply reply) {
         return switch (reply.getEnding()) {
+            case "55P03" -> lockAttempt != null && lockAttempt.explainsNowaitError();
             case Resubmissions.ID_TOO_OLD -> isExpiredId(request);
             case Resubmissions.RESULTS_NOT_RETAINED ->
                 !request.commitTimestamps().isEmpty()
