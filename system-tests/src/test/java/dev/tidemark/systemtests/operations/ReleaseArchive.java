@@ -35,8 +35,10 @@ record ReleaseArchive(Path directory) {
     }
 
     /** Starts the classes under test on the data directory. */
-    TestCluster startCluster() throws Exception {
-        return TestCluster.start(1, listSettings().toArray(String[]::new));
+    TestCluster startCluster(String... otherSettings) throws Exception {
+        return TestCluster.start(
+                1,
+                Stream.concat(listSettings().stream(), Stream.of(otherSettings)).toArray(String[]::new));
     }
 
     void unpackFiles(Path archive) throws IOException, InterruptedException {

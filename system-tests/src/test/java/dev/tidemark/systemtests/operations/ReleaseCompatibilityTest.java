@@ -4,6 +4,7 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.operations.SampleDatabase.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.server.admin.AdminClient;
@@ -17,9 +18,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
@@ -35,6 +41,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * bin/test -pl system-tests -am -Dtest=ReleaseCompatibilityTest#recordRelease -Dtidemark.release=VERSION}.
  */
 class ReleaseCompatibilityTest {
+    /** Beside the fixed RPC port of {@link ReleaseArchive}, for a client that connects while the node starts. */
+    private static final int SQL_PORT = 9870;
+
     @TempDir
     Path directory;
 
@@ -148,7 +157,9 @@ class ReleaseCompatibilityTest {
     void admitsClientsOnlyAfterConvertingTheDefinitionsAndOutcomesOfRelease2() throws Exception {
         ReleaseArchive files = new ReleaseArchive(directory);
         files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("outcomes").resolve("0.2.0-definitions.tar.gz"));
-        try (TestCluster cluster = files.startCluster()) {
+        Future<String> firstOutcome = ForkJoinPool.commonPool().submit(ReleaseCompatibilityTest::lookUpAtFirstLogin);
+        try (TestCluster cluster = files.startCluster("sql-port=" + SQL_PORT)) {
+            assertThat(firstOutcome.get()).isEqualTo("committed 1");
             Catalog catalog = readCatalog(cluster);
             assertThat(catalog.clusterVersion()).isEqualTo(VersionRange.SUPPORTED.max());
             assertThat(catalog.views().values()).hasSize(50).noneMatch(ViewDefinition::isOutdated);
@@ -186,6 +197,17 @@ class ReleaseCompatibilityTest {
                 assertThat(queryText(connection, "INSERT INTO rates (id) VALUES (2) RETURNING price"))
                         .isEqualTo("1.234");
             }
+        }
+    }
+
+    /** Logs in as early as the gateway allows. The outcome can be found only after its conversion. */
+    private static String lookUpAtFirstLogin() throws SQLException {
+        String url = "jdbc:postgresql://127.0.0.1:" + SQL_PORT + "/tidemark?user=tidemark";
+        try (Connection connection = await().atMost(Duration.ofMinutes(5))
+                .pollInterval(Duration.ofMillis(20))
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(() -> DriverManager.getConnection(url), Objects::nonNull)) {
+            return queryText(connection, "SELECT status, row_count FROM tidemark.outcome('timed:1700000000000:past')");
         }
     }
 
