@@ -30,7 +30,7 @@ An independent tester, a model, read each change against release 0.4.0, and then
 | 14 failed or skipped assignments | [12 let a write run without an id](bug-unrecognized-failed-assignment.md); 10 are fixed |
 | Two restores in a row with `--no-wait`, two gateways, a kill after `accept_permanent_ids()`, ids 55 s ahead | No lost id was accepted, and the other gateway accepted a new one at once |
 | Three killed nodes of each release from 0.1.0 to 0.4.0, during a COPY in a block; three more kills around the upgrade; then their backups | Rows, views, constraints, defaults, users and outcomes were equal, except for the documented refusals. 0.4.0 with a worker down was upgraded too |
-| Backups of later releases with rounded defaults | [Three more signs](bug-k55-upgrade-keeps-plans.md) of 0.2.0 are recognized |
+| Backups of later releases with rounded defaults | [Three more signs](bug-k55-upgrade-keeps-old-plans.md) of 0.2.0 are recognized |
 | 2,122 random queries with unqualified names, stars and aliases, read `AS OF` and in a block after random DDL; 1,341 resumed subscriptions | No wrong result. About 22% were refused; the names were chosen to collide |
 | A replay of 4,754 commits on a model, under 6 kills and with a restore | No violation. An earlier run on saturated cores missed its deadline for recovery, and was not checked |
 | A replay of 5,751 and 3,118 commits on PostgreSQL, under resets and kills | No wrong result but what that checker does not model: TM001, row locks, and its own cancellations after a node took 38 s to start |
@@ -38,7 +38,7 @@ An independent tester, a model, read each change against release 0.4.0, and then
 ## Left as they are
 
 - **Poolers other than PgBouncer.** Nothing in their startup message identifies them, so the rest of a request that a driver splits outside BEGIN can run without its id. Only refusing every id outside BEGIN would prevent that. The manual demands BEGIN there.
-- **An `X/2` that 0.4.0 committed after `X`.** That release documented it as the second transaction of `X`, and stored both meanings alike. Another write under it gets TM002, so none is lost or repeated.
+- **An `X/2` that 0.4.0 committed after `X`.** That release documented it as the second transaction of `X`, and stored both meanings alike. Another write under it gets TM002, but a look-up of `X` counts it, also where a client had broken that rule.
 - **An assignment after a savepoint** is undone with it, as every setting is. The manual now says to assign first.
 
 **Wrong guess.** pgJDBC hung after an error in a string of 300 statements with `preferQueryMode=simple`, while its session was idle. It hangs on PostgreSQL 18 too.
