@@ -29,7 +29,17 @@ Each cell has the commits of the contended statement and its longest wait.
 | The same, 200 sessions read 57 maxima | 88 and 112 errors (one run) | 255 and 42 errors; 68 and 132 errors |
 
 The first row is the cost of the 5% limit. The inserts' median latency there was 10 and 12 ms before, and 4 and 12 ms after. The second runs of rows 2 and 4 coincided with
-a peak of the host's load, and a regression is not ruled out.
+a peak of the host's load, so we repeated them, on one node with 20 writers, at a load average of 100 to 230. The first run of each pair in rows 1 and 3 is on a cold JVM.
+Each cell also has the writers' median latency.
+
+| Load | 0.4.0 | One table |
+|---|---|---|
+| 100 sessions, many maxima | 1,867, 11 s, 48 ms; 5,918, 2.8 s, 31 ms | 1,324, 8.3 s, 41 ms; 5,302, 0.8 s, 26 ms |
+| 100 sessions copy the newest row | 3,826, 0.7 s, 6 ms; 2,112, 1.3 s, 11 ms | 14,748, 1.3 s, 29 ms; 12,250, 1.1 s, 21 ms |
+| The same, with a pause of 0.4 s | 1,000, 3.7 s, 20 ms; 897, 4.7 s, 37 ms | 971, 11 s, 90 ms; 2,925, 1.2 s, 14 ms |
+| 4 sessions copy the newest row | 1,068, 0.4 s, 19 ms | 1,215, 0.7 s, 4 ms |
+
+The collapse did not recur. The inserts are slower in row 2, probably because four to six times as many statements share the cores and the client's process.
 
 **Open.** [K112](bug-k112-view-with-several-maxima.md) remains for dozens of maxima. [K58](bug-k58-delete-relative-to-maximum.md) is unchanged: a sweep that stores a `max()` under
 inserts would need a reservation of the whole table for seconds.
