@@ -1,0 +1,48 @@
+# Review of the checks that three restructurings changed
+
+By an independent tester, a model. No test was deleted. Every planted bug applies, which does not show that it compiles.
+
+## Transactions of the gateway
+
+8f582720, dcf32732, 9b023179, e78165ab and a5211e7f.
+
+| Check | Verdict |
+|---|---|
+| `rule-5-unlogged-error.patch` | Broken: it still applied, but constructed the deleted `RoundResult`. It now constructs a `CommitReport` |
+| The other 20 patches that moved | The same bugs under new names |
+| `BatchTimeoutTest` | Stricter: K474 is no longer an allowed failure |
+| `RowFoldTest` | As strict. It compares the number of committed transactions instead of statements, and both sides have the same boundaries |
+| `CommitSimulationTest.verifyFinalState` | Stricter: a table of the model that is missing from the catalog now fails |
+| `PipelineClient` | Stricter: a write after a failed simple Query is no longer excused for lacking its id |
+| `SimulatedClient` | As strict. Its queries use the direct path, but its autocommit writes use a `Transaction`, which sessions no longer do. Both end in `PipelineCommit`, and `PipelineSimulationTest` and `DirectExecutionTest` run the direct path |
+| `SimulatedGateway` | Weaker in dcf32732, where sessions stopped sharing their sequence client. 9b023179 restored that |
+| `FakeCoordinator`, `ScriptedSession`, `InteractiveTransaction`, `LockSimulationTest`, `ViewPredicateSimulationTest`, `SavepointSimulationTest`, `SessionActivityTest`, `RequestRecorder`, `FreightMix`, the moved classes | The same assertions through new signatures |
+
+## The table of reservations
+
+704976b0, cafdbe14, 19fee655 and 2ddc1b42.
+
+| Check | Verdict |
+|---|---|
+| `CommitScenarioTest` | Stricter: the case of K111 must now pass, with the same limits |
+| `SequencerTest`, stages and claims | As strict. `Deferred` replaces `Mismatch`, and both sides of the idle timeout are still checked, 1 microsecond earlier. A later reader now has the current timestamp instead of the largest |
+| `ReservationOrderTest` | As strict. The test of two tables calls `RangeLimiter`, which now has that rule |
+| `RowLeasesTest` | Stricter: it also checks the timeout of a wait, and that a renewal does not end one |
+| `SimulatedCluster`, `LockFailoverTest` | Stricter: `ReservationInvariant`, and one more test |
+| `CommitSimulationTest`, `ViewSimulationTest` (941ab050) | As strict: after healing, the deadlock error replaces the former lock conflict as the one further permitted error |
+| `HistoryCheckerTest` | Three more tests. A hold now starts at its first result instead of its snapshot, which waiting lockers require |
+| `FoldQueueTest`, `SequencerFixture`, the two `rule-8` patches | New signatures only |
+| `RequestAuditor` (6b462cc8) | Correct. It accepts 55P03 only from a transaction that starts with a NOWAIT query, and only if a conflicting attempt overlapped that query. The query of a resubmission does run again, but the manual did not say what 55P03 means for a retry; it now does. The auditor's attempts also excuse other clients' skips, as any attempt does |
+
+## Full disks
+
+e6dd836d, f6720974, ea34fd70, ea49f591, 850983b5 and 5d2bf064.
+
+| Check | Verdict |
+|---|---|
+| `FaultKind.STOPPING_KINDS` | The new `FULL_DISK` is loose: the campaign restarts its target without a violation, even in the half of the cases in which no write fails. A worker that exited on ENOSPC would pass. `WorkerRecoveryTest` covers that rule, and a stop under `FULL_CLUSTER` is a violation |
+| `Interruption.SQL_STATES` | Accepts 53100 like 53000, even in a run without a disk fault. The replay still demands that such a statement has no effect |
+| `ReplicaSpaceTest` | The same condition, with a timeout of 5 minutes and an entry per poll. It does not bound the delay before an index build is retried |
+| `FullDiskTest`, `DiskControlTest`, `WorkerRecoveryTest` | Only additions |
+| `ReleaseArchive` | Omits the file `reserve`, which holds no data |
+| `ClusterControllerTest`, `ReplicaRemovalTest`, `SequencerTest`, `StaleCommitTest`, `ReusedAddressTest`, `VersionPolicyTest`, `SharedFollowerTest`, `KeyspaceTest`, the fixtures, two patches | New signatures only |
