@@ -280,12 +280,18 @@ final class RaftReplica implements AutoCloseable {
         }
     }
 
-    /** Hands leadership to the most up-to-date follower, so that a planned stop costs no election timeout. */
+    /**
+     * Hands leadership to the most up-to-date follower, so that a planned stop costs no election timeout. Waits for the successor's
+     * first entry, without which the restart may need a fence, and so every member's disk.
+     */
     void transferLeadership() {
         stateMachine.disableLeadership();
+        long term = reportTerm().term();
         if (node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
             long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
-            while (node.getNodeState() == State.STATE_TRANSFERRING && System.nanoTime() - deadlineNanos < 0) {
+            while (node.getNodeState() != State.STATE_LEADER
+                    && parts.store().getLastEntry().term() <= term
+                    && System.nanoTime() - deadlineNanos < 0) {
                 Uninterruptibles.sleepUninterruptibly(TRANSFER_CHECK_INTERVAL);
             }
         }
