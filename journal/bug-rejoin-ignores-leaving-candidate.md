@@ -30,3 +30,15 @@ the first time, or has stopped leading before the second begins.
 ## Why random faults missed them
 
 The first needs a fault between two membership entries, a forgotten vote and a held request at once. The second needs a leader whose `fsync` outlasts a restart, and the model's took at most 400 ms.
+
+## The cost
+
+A fence needs the disk of every one of three members. The first version therefore stopped the log when one follower's `fsync` hung and the leader was restarted in an orderly way: only the successor had an entry of the new term.
+A stopping leader now waits up to 1 s for that entry. On the real cluster, commits then resumed 4 to 5 s after each of three such restarts. No project test covers that wait, because it would depend on speed.
+
+While one of three disks hangs, a replica that restarts with an empty disk, or that crashed during an election, may still wait until that disk recovers. Version 0.4.0 did not wait.
+
+| Option | Verdict |
+|---|---|
+| Skip the fence if a snapshot has the same membership | Unsafe on paper for a joining candidate whose addition is on no reporter's disk any more. |
+| A fence in memory only, which refuses earlier candidacies | Suffices against candidates, but a hung vote holds its lock, and an unreported leader needs the stored term. Not built. |
