@@ -63,3 +63,10 @@ A log replica on a disk that other files have filled still exits once it needs a
 | A DELETE of a tenth of a table would free nothing, because a merge needs a quarter of garbage | One entry in 32 suffices when space is low |
 
 After a refusal, writes resumed 7.3 s after a TRUNCATE of 125,000 rows, and 10.5 s after a DROP on disks that had no byte free when the nodes started.
+
+## Layers that a check retains
+
+`ReplicaGrowthTest` failed once on a saturated machine, with 7.3 MB instead of 4.9 MB in 2 of 90 rounds. The background check for stale commits owns the layers that it compares,
+so the inputs of a merge were not yet garbage when the test measured. Its fixture now waits for such tasks, and the bound is unchanged. The checks also shared the threads of index builds,
+where each could have retained its layers for a whole build. They now have their own.
+With the last checks delayed by 700 ms each, the old fixture failed with 26 MB, and the new one passed.

@@ -70,7 +70,7 @@ final class BackgroundChecks {
     private void startCheck(StoredTable table, Function<HistoryCheck, OptionalLong> search) {
         if (table.hasExactChanges()) {
             HistoryCheck check = new HistoryCheck(table);
-            tasks.executeWithOwnedRuns(tasks.pools().builds, () -> {
+            tasks.executeWithOwnedRuns(tasks.pools().checks, () -> {
                 try (check) {
                     search.apply(check).ifPresent(timestamp -> staleCommitListener.accept(table, timestamp));
                 }

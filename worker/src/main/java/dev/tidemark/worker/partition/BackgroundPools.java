@@ -42,6 +42,9 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService largeMerges;
     final ExecutorService builds;
     final ExecutorService catchUps;
+    /** A queued check keeps its layers on the disk, so it must not wait behind the build of an index. */
+    final ExecutorService checks;
+
     final MergePacer mergePacer;
     final MemoryPool statementMemory;
     private final DiskSpace diskSpace;
@@ -68,6 +71,7 @@ public final class BackgroundPools implements AutoCloseable {
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));
         this.catchUps = createBulkPool("worker-catch-up-", Math.max(2, threadCount / 3));
+        this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
         this.mergePacer = new MergePacer(processorCount);
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
@@ -105,7 +109,7 @@ public final class BackgroundPools implements AutoCloseable {
     @Override
     public void close() {
         largeSorts.close();
-        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps)
+        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps, checks)
                 .forEach(ExecutorService::close);
     }
 

@@ -158,6 +158,11 @@ public final class RunDirectory implements AutoCloseable {
         return ownerPin;
     }
 
+    /** Returns whether a task with a pin from {@link #tryPinOwnedRuns} is queued or running. Its runs are not garbage yet. */
+    public boolean hasOwningTasks() {
+        return ownerPin.holderCount.get() > 0;
+    }
+
     /** Ends one ownership of each of {@code ownedRuns}, which the owner must no longer expose to new readers. */
     public void releaseRuns(Collection<Run> ownedRuns) {
         for (Run run : ownedRuns) {

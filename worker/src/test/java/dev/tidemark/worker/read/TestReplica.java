@@ -10,6 +10,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Conditions;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -100,6 +101,8 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
                     .takeWhile(Objects::nonNull)
                     .forEach(merge -> merge.run(_ -> {}));
         }
+        // The check of a staged commit owns the layers that it compares, which may be inputs of these merges.
+        Conditions.waitUntil(() -> !replica.getDirectory().hasOwningTasks());
         replica.writeCheckpoint();
         replica.getDirectory().deleteUnpinnedRuns();
     }
