@@ -39,3 +39,8 @@ None lost or repeated a write of a client that stops at an error.
 ## Cost
 
 300 seeds take about 25 s on 4 cores. A seed has about 35 requests.
+
+## Planted bugs
+
+With 300 seeds, the test detected 21 of 24 patches on pipelines, outcomes and validation. It missed `outcome-early-commit`, `outcome-concurrent-block` and `outcome-id-leak`,
+which name other tests. It has since got more concurrent submissions and a rule for the id of a failed pipeline, but 40 seeds still missed the last patch, and the second was not tried again.

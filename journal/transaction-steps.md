@@ -20,7 +20,7 @@ Transactional DDL and speculative reads both have to change these classes. [The 
 
 - An autocommit UPDATE creates no transaction, snapshot or replay state. A single query creates no evaluator.
 - The coordinator's 75 files are seven packages without a cycle. The 22 shared components are three clients, and a record of nine that only `transaction` takes.
-- **The code did not become much shorter.** Without imports and comments, the first commit took the two packages from 8,803 lines to 8,701. The wrong guess was that the
+- **The code did not become shorter.** Without imports and comments, the first commit took the two packages from 8,778 lines to 8,676, and the split into packages back to 8,780. The wrong guess was that the
   lists and setters were most of it. Most is the rules themselves: undone writes in outcomes, changes too large to undo, and plans that DDL invalidates.
 - Speed was not measured.
 
