@@ -46,3 +46,17 @@ e6dd836d, f6720974, ea34fd70, ea49f591, 850983b5 and 5d2bf064.
 | `FullDiskTest`, `DiskControlTest`, `WorkerRecoveryTest` | Only additions |
 | `ReleaseArchive` | Omits the file `reserve`, which holds no data |
 | `ClusterControllerTest`, `ReplicaRemovalTest`, `SequencerTest`, `StaleCommitTest`, `ReusedAddressTest`, `VersionPolicyTest`, `SharedFollowerTest`, `KeyspaceTest`, the fixtures, two patches | New signatures only |
+
+## What was tried
+
+Five planted bugs in the restructured gateway were run, and `CommitSimulationTest` detected each: `rule-5-unlogged-error`, `rule-3-staged-keys`,
+`transaction-write-skew` and both `applied-twice`. The direct path and `StepList` were read against the code that they replace, and tested on three nodes without node failures. There was no find.
+
+| Test | Count |
+|---|---|
+| Random transactions in atomic mode against a model: writes of 1 to 12,000 rows, savepoints, 22012, 23505, timeouts, unrelated DDL, resubmissions. A model that ignored the rollback after an error failed in 4 of 16 seeds | 400 transactions, 149 resubmissions, 21 timeouts |
+| Autocommit pipelines of both modes that race with a timeout or a cancel request, read through another gateway | 222, of which 67 got 57014 |
+| A prepared query on another gateway after a swap of two tables, and after the replacement of a view | 48 each |
+| ROLLBACK, ROLLBACK TO SAVEPOINT and DDL after an INSERT of 520,000 rows | 6 cases |
+
+The repairs of the rejoin rule (5eb3271a, af363909) were only read, and agree with the [safety arguments](../docs/log.md#safety-arguments). The wait in `transferLeadership` came without a test of its own; it affects only availability.
