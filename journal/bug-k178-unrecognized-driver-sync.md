@@ -37,3 +37,13 @@ session instead. `SplitRequestGuard`, its recognition of pgJDBC's statement name
 - **Kept.** A session's id still survives "cached plan must not change result type" for the same statement. Without it, asyncpg and pgJDBC would turn their silent repetition into 25P01.
 - **Tests.** `RequestIdScopeTest`, including 500 random scripts with Sync anywhere; `SplitRequestTest`, `BatchBoundaryTest` and `PooledRequestIdTest` with pgJDBC and PgBouncer.
   The tests that expected a write without an id to succeed after a request now expect 25P01, and success after RESET. The planted bug is `outcome-write-without-id`.
+
+## Blocks that lose their id
+
+An independent tester, a model, found three further ways to write without an id and without an error: a rollback to a savepoint that precedes the assignment, which
+pgJDBC's `autosave` causes by itself; an error before `BEGIN; SET LOCAL id` in a pipeline that the driver then splits; and an assignment in invalid UTF-8.
+
+- **Fix.** A block whose assignment was undone, failed or was skipped refuses writes without an id until COMMIT, ROLLBACK, the next BEGIN or RESET. A message that cannot be decoded is examined by its ASCII characters.
+- **Rejected: an id that survives the rollback.** It would name unrelated writes after a nested transaction was abandoned, and a look-up would call that request committed.
+- **Rejected: opening a request.** BEGIN can fail under overload, and a pool that follows the manual sends no RESET. Its writes without an id would fail for the life of the connection.
+- **Not decidable.** Behind a pooler that is not recognized, the rest of a split request arrives on another connection, as the messages of any other client. Only BEGIN keeps it on one connection, as for any setting in PostgreSQL. The manual and the README require that form there.

@@ -2,6 +2,7 @@ package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,11 @@ class RequestIdScopeTest extends GatewayFixture {
                 "Sa / BEGIN / SELECT v FROM t / COMMIT / B1 | a[1]",
                 "BEGIN; La; B1; COMMIT AND CHAIN / B2; ROLLBACK AND CHAIN / B3; COMMIT / B4 | a[1] a/2[3] [4]",
                 "BEGIN; La; B998; COMMIT / ROLLBACK AND CHAIN / B2; COMMIT | a[2]",
-                "BEGIN; SAVEPOINT s; La; B1; ROLLBACK TO s; B2; COMMIT | [2]",
+                "BEGIN; SAVEPOINT s; La; B1; ROLLBACK TO s; RESET tidemark.request_id; B2; COMMIT | [2]",
+                "BEGIN; SAVEPOINT s; La; B1; ROLLBACK TO s; Lb; B2; COMMIT; B3 | b[2] [3]",
+                "BEGIN; SAVEPOINT s; La; ROLLBACK TO s; COMMIT; B2 | [2]",
+                "B998; BEGIN; La; B1 / BEGIN; B2; COMMIT / B3 | [2] [3]",
+                "B998; BEGIN; B1 / B2 | [2]",
                 "BEGIN; La; SAVEPOINT s; Lb; B1; ROLLBACK TO s; B2; COMMIT | a[2]",
                 "BEGIN; SAVEPOINT s; La; RELEASE s; B1; COMMIT | a[1]"
             })
@@ -132,6 +137,50 @@ class RequestIdScopeTest extends GatewayFixture {
         assertThat(coordinator.commits).endsWith("[7]");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; SAVEPOINT s; La; B1; ROLLBACK TO s; B2",
+                "BEGIN; SAVEPOINT s; Sa; B998 / ROLLBACK TO s / BEGIN; B2",
+                "BEGIN; SAVEPOINT s; La; ROLLBACK TO s; COMMIT AND CHAIN; B2",
+                "BEGIN; SAVEPOINT s; SET LOCAL tidemark.request_id = 'timed:malformed' / ROLLBACK TO s; B2",
+                "BEGIN; SAVEPOINT s; SELECT missing_column; La / ROLLBACK TO s; B2",
+                "B998; BEGIN; La; B1 / B2",
+                "SELECT missing_column; BEGIN; La / B1 / B2"
+            })
+    void refusesWriteWithoutIdUntilBlockThatLostItsIdIsEnded(String script) {
+        assertThat(runScript(script)).matches(".*E\\(25P01\\) Z\\([IE]\\)");
+        assertThat(client.getLastMessage()).contains("has not run", "rolled back");
+        assertThat(coordinator.commits).isEmpty();
+
+        runScript("ROLLBACK / B7");
+        assertThat(coordinator.commits).containsExactly("[7]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"P, false", "P, true", "Q, false", "Q, true"})
+    void assignmentInInvalidUtf8OpensRequest(char messageType, boolean isSkipped) {
+        if (isSkipped) {
+            client.addParse("", "SELECT missing_column");
+        }
+        byte[] text = "SET tidemark.request_id = '\u00ff'\0".getBytes(StandardCharsets.ISO_8859_1);
+        if (messageType == 'P') {
+            client.addMessage('P', "name", text, (short) 0);
+        } else {
+            client.addMessage('Q', (Object) text);
+        }
+        assertThat(messageType == 'P' || isSkipped ? client.sync() : client.readUntilReady())
+                .isEqualTo(isSkipped ? "E(42703) Z(I)" : "E(22021) Z(I)");
+        assertThat(runScript("B1")).isEqualTo("E(25P01) Z(I)");
+    }
+
+    @Test
+    void endsPooledSessionWhoseNamedBlockIsSkippedOnlyInPart() {
+        client = connectAsPgBouncer();
+        assertThat(runScript("B998; BEGIN; La; B1; COMMIT / B2")).endsWith("C(INSERT 0 1) Z(I)");
+        assertThat(runScript("B998; BEGIN; La; B1")).contains("(25P01)").doesNotContain("Z(");
+    }
+
     /** The argument of each format assigns an id. */
     @ParameterizedTest
     @CsvSource(
@@ -160,6 +209,9 @@ class RequestIdScopeTest extends GatewayFixture {
             EXECUTE "Any setting" ('tidemark.request_id')                                  | true
             BEGIN; COMMIT; SET tidemark.request_id = 'a'                                   | true
             BEGIN; ROLLBACK AND NO CHAIN; SET tidemark.request_id = 'a'                    | true
+            BEGIN; SET tidemark.request_id = 'a'; COMMIT                                   | true
+            BEGIN; SELECT set_config('tidemark.request_id', 'a', false); COMMIT            | true
+            BEGIN; SET LOCAL tidemark.request_id = 'a'                                     | true
             EXECUTE "Any setting" ('application_name')                                     | false
             /* a */ BEGIN; SET LOCAL tidemark.request_id = 'a'; COMMIT                     | false
             BEGIN; COMMIT AND CHAIN; SET LOCAL tidemark.request_id = 'a'; COMMIT           | false

@@ -35,6 +35,9 @@ final class CommandExecutor {
         String tag = portal.getPlan().parsed().commandTag();
         switch (command) {
             case SessionCommand.Begin(SessionCommand.TransactionModes modes) -> {
+                if (!machine.isInTransactionBlock()) {
+                    settings.getRequestScope().endBlock();
+                }
                 machine.begin();
                 applyModes(modes, false);
             }
@@ -84,9 +87,16 @@ final class CommandExecutor {
             machine.checkTransactionBlock("AND CHAIN");
         }
         boolean readOnly = settings.getValues().readOnly();
-        boolean committed = commit && machine.commit(chain);
-        if (!commit) {
-            machine.rollBack(chain);
+        boolean committed;
+        try {
+            committed = commit && machine.commit(chain);
+            if (!commit) {
+                machine.rollBack(chain);
+            }
+        } finally {
+            if (!chain && !machine.isInTransactionBlock()) {
+                settings.getRequestScope().endBlock();
+            }
         }
         store.endTransaction(committed);
         if (chain) {

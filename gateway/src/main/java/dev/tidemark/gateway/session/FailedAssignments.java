@@ -11,18 +11,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens a request when an error outside a block keeps an assignment of the request id from running, because the client may
+ * Tells the {@link RequestScope} when an error keeps an assignment of the request id from running, because the client may
  * already have sent the writes that the id was meant to name. It examines messages, since such a statement may never be parsed.
- * In doubt it opens one, which costs the client a RESET. For the session's thread only.
+ * In doubt it reports one, which costs the client a RESET. For the session's thread only.
  */
 final class FailedAssignments {
     private static final Pattern LITERAL_OR_COMMENT = compilePattern("('[^']*+')|--[^\\n]*+|/\\*.*?(?:\\*/|\\z)");
     private static final Pattern SET = compilePattern("^\\s*+set\\b|\\bset_config\\b");
+    private static final Pattern SESSION_SCOPE = compilePattern("^\\s*+set\\s++(?!local\\b)|,\\s*+false\\s*+\\)");
     private static final Pattern SETTING_NAME = compilePattern("\\btidemark\\W++request_id\\b");
     private static final Pattern EXECUTE = compilePattern("\\s*+execute\\s*+(?:\"([^\"]++)|(\\w++))");
     private static final Pattern BLOCK_START = compilePattern("\\s*+(begin|start)\\b");
@@ -31,6 +33,7 @@ final class FailedAssignments {
 
     private final RequestScope scope;
     private final StatementStore store;
+    private final BooleanSupplier isInBlock;
     private String currentText = "";
     private FrontendMessage.@Nullable Bind currentBind;
     private List<ParsedStatement> restOfQuery = List.of();
@@ -38,7 +41,10 @@ final class FailedAssignments {
     /** Whether the next statement of the failed pipeline was meant to run inside a block. */
     private boolean isInSkippedBlock;
 
-    FailedAssignments(RequestScope scope, StatementStore store) {
+    private boolean hasSkippedBlockAssignment;
+
+    FailedAssignments(RequestScope scope, StatementStore store, BooleanSupplier isInBlock) {
+        this.isInBlock = isInBlock;
         this.scope = scope;
         this.store = store;
     }
@@ -62,15 +68,24 @@ final class FailedAssignments {
         restOfQuery = statements;
     }
 
-    /** Call it when a statement has run, and at the end of a pipeline. */
+    /** Call it when a statement has run. */
     void clearStatement() {
         currentText = "";
         currentBind = null;
         restOfQuery = List.of();
-        isInSkippedBlock = false;
     }
 
-    /** Call it when the current message has failed outside a block. */
+    /** The rest of a skipped block may follow in the next pipeline. */
+    void endPipeline() {
+        if (hasSkippedBlockAssignment) {
+            scope.loseBlockId(false);
+        }
+        isInSkippedBlock = false;
+        hasSkippedBlockAssignment = false;
+        clearStatement();
+    }
+
+    /** Call it when the current message has failed. */
     void failCurrentStatement() {
         if (currentBind != null) {
             skipParameters(currentBind);
@@ -79,12 +94,14 @@ final class FailedAssignments {
         restOfQuery.forEach(statement -> skipText(statement.text()));
     }
 
-    /** Call it for each message that an error outside a block makes the session skip. */
+    /** Call it for each message that an error makes the session skip. */
     void skipMessage(FrontendMessage message) {
         if (message instanceof FrontendMessage.Parse parse) {
             skipText(parse.text());
         } else if (message instanceof FrontendMessage.Query(String text)) {
             skipText(text);
+        } else if (message instanceof FrontendMessage.Invalid invalid) {
+            skipText(invalid.legibleText());
         } else if (message instanceof FrontendMessage.Bind bind) {
             // The stored unnamed statement may precede a skipped Parse.
             skipText(bind.statementName().isEmpty() ? "" : findPreparedText(bind.statementName()));
@@ -94,25 +111,37 @@ final class FailedAssignments {
 
     private void skipText(String text) {
         for (String statement : Splitter.on(';').split(removeComments(text))) {
-            if (isInSkippedBlock) {
-                isInSkippedBlock = !BLOCK_END.matcher(statement).lookingAt();
-            } else if (BLOCK_START.matcher(statement).lookingAt()) {
+            String executed = findExecutedText(statement) + statement;
+            if (BLOCK_START.matcher(statement).lookingAt()) {
                 isInSkippedBlock = true;
-            } else if (isAssignment(findExecutedText(statement) + statement)) {
-                scope.openRequest();
+            } else if (BLOCK_END.matcher(statement).lookingAt()) {
+                isInSkippedBlock = false;
+                hasSkippedBlockAssignment = false;
+            } else if (isAssignment(executed)) {
+                skipAssignment(SESSION_SCOPE.matcher(executed).find());
             }
+        }
+    }
+
+    /** A session's id may outlive its block, and name a later write. */
+    private void skipAssignment(boolean hasSessionScope) {
+        if (isInBlock.getAsBoolean()) {
+            scope.loseBlockId(true);
+        } else if (isInSkippedBlock && !hasSessionScope) {
+            hasSkippedBlockAssignment = true;
+        } else {
+            scope.openRequest();
         }
     }
 
     /** The name of the setting may be a parameter of {@code set_config}. */
     private void skipParameters(FrontendMessage.Bind bind) {
         String name = Setting.REQUEST_ID.getKey();
-        if (!isInSkippedBlock
-                && Arrays.stream(bind.parameters())
-                        .anyMatch(value -> value != null
-                                && value.length == name.length()
-                                && new String(value, US_ASCII).equalsIgnoreCase(name))) {
-            scope.openRequest();
+        if (Arrays.stream(bind.parameters())
+                .anyMatch(value -> value != null
+                        && value.length == name.length()
+                        && new String(value, US_ASCII).equalsIgnoreCase(name))) {
+            skipAssignment(false);
         }
     }
 

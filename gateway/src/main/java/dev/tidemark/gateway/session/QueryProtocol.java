@@ -56,7 +56,8 @@ final class QueryProtocol {
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
         this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
-        this.assignments = new FailedAssignments(resources.settings().getRequestScope(), store);
+        this.assignments =
+                new FailedAssignments(resources.settings().getRequestScope(), store, machine::isInTransactionBlock);
     }
 
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
@@ -174,12 +175,17 @@ final class QueryProtocol {
         isTimerOfExecutedStatement = true;
     }
 
-    /** Call it when the current message has failed outside a block. */
+    void handleInvalid(FrontendMessage.Invalid invalid) {
+        assignments.setCurrentText(invalid.legibleText());
+        throw invalid.error().toException();
+    }
+
+    /** Call it when the current message has failed. */
     void failMessage() {
         assignments.failCurrentStatement();
     }
 
-    /** Call it for each message that an error outside a block makes the session skip. */
+    /** Call it for each message that an error makes the session skip. */
     void skipMessage(FrontendMessage message) {
         assignments.skipMessage(message);
     }
@@ -194,7 +200,7 @@ final class QueryProtocol {
 
     void endPipeline() {
         isTimerOfExecutedStatement = false;
-        assignments.clearStatement();
+        assignments.endPipeline();
     }
 
     void handleClose(FrontendMessage.Close close) {

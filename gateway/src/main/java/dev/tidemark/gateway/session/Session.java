@@ -107,9 +107,7 @@ final class Session implements AutoCloseable {
                     handleMessage(message);
                 } else {
                     hasSkippedStatement |= message instanceof FrontendMessage.Execute || expectsReady(message);
-                    if (!machine.isInTransactionBlock()) {
-                        queries.skipMessage(message);
-                    }
+                    queries.skipMessage(message);
                 }
             } catch (ConnectionClosedException e) {
                 throw e;
@@ -198,7 +196,7 @@ final class Session implements AutoCloseable {
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();
-            case FrontendMessage.Invalid invalid -> throw invalid.error().toException();
+            case FrontendMessage.Invalid invalid -> queries.handleInvalid(invalid);
             default ->
                 throw new ConnectionClosedException(SqlState.PROTOCOL_VIOLATION, "unexpected authentication message");
         }
@@ -233,8 +231,8 @@ final class Session implements AutoCloseable {
         store.closeUnsuspendedPortals();
         if (!machine.isInTransactionBlock()) {
             store.endTransaction(false);
-            queries.failMessage();
         }
+        queries.failMessage();
         services.metrics().recordError(error.state());
         writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
         skippingToSync = true;

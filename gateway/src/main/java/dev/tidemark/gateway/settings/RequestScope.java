@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only BEGIN and COMMIT delimit a request reliably, because drivers send Sync where they choose. So an id that applies
  * outside a block <em>opens a request</em>, which only the client can end. Until it does, a write without an id may be the rest
  * of that request, and is refused. Behind a pooler the rest may reach another session, so opening a request ends the session.
+ * Likewise, a block that has lost its id, or whose assignment did not run, refuses writes without one until the client ends the block.
  */
 public final class RequestScope {
     private static final SqlError WRITE_WITHOUT_ID = SqlError.of(
@@ -20,6 +21,12 @@ public final class RequestScope {
                             + " tidemark.request_id outside BEGIN; what that request has committed stays committed under its id")
             .withHint("If the driver has split the request, send it between BEGIN and COMMIT. If this write is"
                     + " unrelated, give it an id, or first send RESET tidemark.request_id.");
+    private static final SqlError WRITE_AFTER_LOST_ID = SqlError.of(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "this write has not run, because the assignment of tidemark.request_id in its transaction block"
+                            + " has failed or was rolled back")
+            .withHint("Set the id directly after BEGIN, before any savepoint. To write without an id, first send"
+                    + " RESET tidemark.request_id.");
     private static final SqlError REQUEST_BEHIND_POOLER = SqlError.of(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION,
                     "tidemark.request_id cannot apply outside a transaction block, because this connection appears to"
@@ -37,6 +44,9 @@ public final class RequestScope {
 
     /** No rollback clears it. */
     private boolean isRequestOpen;
+
+    /** Whether the client meant to name the block that it believes to be in, although {@link #id} may be null. */
+    private boolean isBlockIdLost;
 
     /** The text of the first statement that the current pipeline has bound under {@link #id}. */
     private @Nullable String firstText;
@@ -98,14 +108,36 @@ public final class RequestScope {
                     .toException();
         }
         isRequestOpen &= !text.isEmpty();
+        isBlockIdLost &= !text.isEmpty();
     }
 
     /** Makes every write need an id until the client ends the request. Call it also for an assignment that failed outside a block. */
     public void openRequest() {
+        checkNotPooled();
+        isRequestOpen = true;
+    }
+
+    /**
+     * Makes every write need an id until {@link #endBlock}, because an assignment inside a block has not run.
+     *
+     * @param isInBlock false if its BEGIN has not run either, so that the rest of the block would commit by itself
+     */
+    public void loseBlockId(boolean isInBlock) {
+        if (!isInBlock) {
+            checkNotPooled();
+        }
+        isBlockIdLost = true;
+    }
+
+    /** Call it when the client shows that its last block has ended: by an unchained COMMIT or ROLLBACK, or by the next BEGIN. */
+    public void endBlock() {
+        isBlockIdLost = false;
+    }
+
+    private void checkNotPooled() {
         if (isPooled) {
             throw new ConnectionClosedException(REQUEST_BEHIND_POOLER);
         }
-        isRequestOpen = true;
     }
 
     /** Records that the client is about to run the statement with {@code text}. */
@@ -118,7 +150,7 @@ public final class RequestScope {
         }
     }
 
-    /** Throws 25P01 for a write that would run without an id although a request is open. */
+    /** Throws 25P01 for a write that would run without an id although the client has meant to give it one. */
     public void beginStatement(StatementRole role) {
         if (role == StatementRole.WRITE && repeatedText != null) {
             id = null;
@@ -127,6 +159,8 @@ public final class RequestScope {
             id.beginStatement(role);
         } else if (role == StatementRole.WRITE && isRequestOpen) {
             throw WRITE_WITHOUT_ID.toException();
+        } else if (role == StatementRole.WRITE && isBlockIdLost) {
+            throw WRITE_AFTER_LOST_ID.toException();
         }
     }
 
@@ -179,6 +213,7 @@ public final class RequestScope {
 
     /** An id that returns although RESET had ended it reopens its request. */
     void restoreSnapshot(Snapshot snapshot) {
+        isBlockIdLost |= id != null && snapshot.id() == null;
         id = snapshot.id();
         isRequestOpen |= id != null && snapshot.isRequestOpen();
     }

@@ -35,8 +35,9 @@ public sealed interface FrontendMessage {
      * A well-delimited message that is malformed or too large.
      *
      * @param expectsReady whether the client waits for ReadyForQuery without sending Sync
+     * @param legibleText the ASCII characters of a Query or Parse that was read, with a semicolon after each field; otherwise empty
      */
-    record Invalid(SqlError error, boolean expectsReady) implements FrontendMessage {}
+    record Invalid(SqlError error, boolean expectsReady, String legibleText) implements FrontendMessage {}
 
     /** The messages that have no body. */
     enum Signal implements FrontendMessage {

@@ -28,11 +28,15 @@ final class MessageDecoder {
         return MESSAGE_TYPES.indexOf(type) >= 0;
     }
 
-    static FrontendMessage createInvalid(byte type, SqlError error) {
-        return new FrontendMessage.Invalid(error, type == 'Q' || type == 'F' || type == 'S');
+    static FrontendMessage createInvalid(byte type, SqlError error, ByteBuffer body) {
+        String legibleText = type == 'Q' || type == 'P'
+                ? StandardCharsets.US_ASCII.decode(body).toString().replace('\0', ';')
+                : "";
+        return new FrontendMessage.Invalid(error, type == 'Q' || type == 'F' || type == 'S', legibleText);
     }
 
     FrontendMessage decodeMessage(byte type, ByteBuffer body) {
+        int start = body.position();
         try {
             FrontendMessage message = decodeBody(type, body);
             if (body.hasRemaining()) {
@@ -40,9 +44,9 @@ final class MessageDecoder {
             }
             return message;
         } catch (SqlException e) {
-            return createInvalid(type, e.getError());
+            return createInvalid(type, e.getError(), body.position(start));
         } catch (BufferUnderflowException _) {
-            return createInvalid(type, createTruncation().getError());
+            return createInvalid(type, createTruncation().getError(), body.position(start));
         }
     }
 

@@ -95,7 +95,7 @@ public final class MessageReader {
             reserveMemory(length);
         } catch (SqlException e) {
             skipMessage(length);
-            return MessageDecoder.createInvalid(type, e.getError());
+            return MessageDecoder.createInvalid(type, e.getError(), ByteBuffer.allocate(0));
         }
         lastMessageBytes = 1 + length;
         awaitBytes(lastMessageBytes, interruptCheck);
