@@ -13,11 +13,10 @@ import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.Planner;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
@@ -25,7 +24,7 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
-/** The writes of the freight workload at twice its full scale, as the steps of one commit each. */
+/** The writes of the freight workload on the peak day, as the steps of one commit each. */
 final class FreightMix {
     static final List<String> SCHEMA = List.of(
             "CREATE TABLE shipments (id bigint PRIMARY KEY, truck_id bigint NOT NULL, depot_id int NOT NULL, dock int,"
@@ -66,29 +65,36 @@ final class FreightMix {
     private long lastRowId = SHIPMENT_COUNT;
     private long requestCount;
 
-    /** The kinds of commit. The last three are microbenchmarks, at their goals against PostgreSQL or above. */
+    /** The kinds of commit, with their rates on the peak day. The last three are microbenchmarks. */
     enum Kind {
-        BY_KEY(96_000),
-        BY_INDEX(12_000),
-        SUBQUERY(6_000),
-        INSERT_SELECT(6_000),
-        BLIND_PIPELINE(667),
-        SPLIT_PIPELINE(667),
-        ATOMIC_PIPELINE(667),
-        INGEST(4_000),
-        UPSERT(4_000),
+        BY_KEY(40_000),
+        BY_INDEX(5_000),
+        SUBQUERY(2_500),
+        INSERT_SELECT(2_500),
+        BLIND_PIPELINE(333),
+        SPLIT_PIPELINE(333),
+        ATOMIC_PIPELINE(333),
+        INGEST(2_000),
+        UPSERT(2_000),
         EXPIRY(4),
-        HOT_ROW(100_000),
-        UNIFORM_ATOMIC(15_000),
-        UNIFORM_SPLIT(10_000);
+        HOT_ROW(0),
+        UNIFORM_ATOMIC(0),
+        UNIFORM_SPLIT(0);
 
-        static final Set<Kind> FREIGHT = EnumSet.range(BY_KEY, EXPIRY);
+        private final int peakRate;
 
-        final int ratePerSecond;
-
-        Kind(int ratePerSecond) {
-            this.ratePerSecond = ratePerSecond;
+        Kind(int peakRate) {
+            this.peakRate = peakRate;
         }
+    }
+
+    /** Returns the commits per second at {@code scale} times the peak day. The number of expiries does not depend on the load. */
+    static Map<Kind, Long> computeRates(double scale) {
+        Map<Kind, Long> rates = new EnumMap<>(Kind.class);
+        for (Kind kind : Kind.values()) {
+            rates.put(kind, kind == Kind.EXPIRY ? kind.peakRate : Math.round(scale * kind.peakRate));
+        }
+        return rates;
     }
 
     static List<DdlStep> planDdl(String sql, Catalog catalog) {

@@ -80,8 +80,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
     private final List<Long> timestampsByMillisecond = new ArrayList<>();
     private final int lagMillis;
 
-    /** Records {@code durationMillis} of the commits of {@code kinds}, each at its rate. */
-    RequestRecorder(Set<FreightMix.Kind> kinds, int durationMillis, int lagMillis) {
+    /** Records {@code durationMillis} of commits, at {@code rates} per second. */
+    RequestRecorder(Map<FreightMix.Kind, Long> rates, int durationMillis, int lagMillis) {
         this.lagMillis = lagMillis;
         FreightMix mix = new FreightMix();
         Random random = new Random(1);
@@ -90,9 +90,9 @@ final class RequestRecorder implements Transport, LeaderCaller {
             requestsByMillisecond.add(new ArrayList<>());
             services.cluster().snapshots().refreshSnapshot(new Cancellation());
             List<FreightMix.Kind> arrivals = new ArrayList<>();
-            for (FreightMix.Kind kind : kinds) {
-                long count = (millis + 1) * kind.ratePerSecond / 1000 - millis * kind.ratePerSecond / 1000;
-                arrivals.addAll(Collections.nCopies((int) count, kind));
+            for (Map.Entry<FreightMix.Kind, Long> rate : rates.entrySet()) {
+                long count = (millis + 1) * rate.getValue() / 1000 - millis * rate.getValue() / 1000;
+                arrivals.addAll(Collections.nCopies((int) count, rate.getKey()));
             }
             Collections.shuffle(arrivals, random);
             arrivals.forEach(kind -> commitSteps(mix.drawSteps(kind)));

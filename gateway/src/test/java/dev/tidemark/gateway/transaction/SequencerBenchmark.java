@@ -1,6 +1,9 @@
 package dev.tidemark.gateway.transaction;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Verify;
+import com.google.common.util.concurrent.Futures;
+import dev.tidemark.commit.protocol.CommitRequest;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -12,10 +15,9 @@ import dev.tidemark.log.feed.EntryFormat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -25,36 +27,52 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Measures the CPU time of the thread that orders requests. Another thread decodes the recorded requests, as the network does, so
- * they are not in the ordering thread's cache, and a third assembles the entries. {@code journal/sequencer-throughput.md} has the command line.
+ * Measures the CPU time of the threads that order requests and lay out entries. Another thread decodes the recorded requests, as the
+ * network does, so they are not in the ordering thread's cache. {@code docs/sequencer.md} has the command line.
  *
- * <p>Arguments: the simulated milliseconds, the number of replays, the age of the snapshots in milliseconds, and optionally the {@link FreightMix.Kind}s to run instead of
- * the freight mix.
+ * <p>Each argument is {@code NAME=VALUE}. The names are those of {@link #DEFAULTS}, and those of the {@link FreightMix.Kind}s, whose
+ * value is a rate per second that replaces the one for {@code scale}.
  */
 final class SequencerBenchmark {
+    /** {@code scale} multiplies the rates of the peak day, and {@code lag-ms} is the age of the snapshots. */
+    private static final Map<String, Double> DEFAULTS =
+            Map.of("scale", 2.5, "duration-ms", 1000.0, "lag-ms", 20.0, "replays", 10.0);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** The totals of one replay. */
-    record Replay(long cpuNanos, long lastTimestamp, long logBytes, SequencerMetrics metrics) {}
+    /** The totals of one replay. {@code stagedCommitNanos} is the time for which staged commits delayed all others. */
+    record Replay(
+            long orderingNanos, long layoutNanos, long stagedCommitNanos, long logBytes, SequencerMetrics metrics) {}
 
     private SequencerBenchmark() {}
 
     static void main(String[] arguments) throws InterruptedException {
-        int durationMillis = Integer.parseInt(arguments[0]);
-        Set<FreightMix.Kind> kinds = EnumSet.noneOf(FreightMix.Kind.class);
-        Arrays.stream(arguments).skip(3).map(FreightMix.Kind::valueOf).forEach(kinds::add);
-        RequestRecorder recorder = new RequestRecorder(
-                kinds.isEmpty() ? FreightMix.Kind.FREIGHT : kinds, durationMillis, Integer.parseInt(arguments[2]));
+        Map<String, Double> options = new HashMap<>(DEFAULTS);
+        Map<FreightMix.Kind, Long> explicitRates = new HashMap<>();
+        for (String argument : arguments) {
+            List<String> parts = Splitter.on('=').splitToList(argument);
+            if (options.replace(parts.getFirst(), Double.valueOf(parts.getLast())) == null) {
+                explicitRates.put(FreightMix.Kind.valueOf(parts.getFirst()), Long.valueOf(parts.getLast()));
+            }
+        }
+        Map<FreightMix.Kind, Long> rates = FreightMix.computeRates(options.get("scale"));
+        rates.putAll(explicitRates);
+        int durationMillis = options.get("duration-ms").intValue();
+        RequestRecorder recorder =
+                new RequestRecorder(rates, durationMillis, options.get("lag-ms").intValue());
         long requestBytes = recorder.getRequestsByMillisecond().stream()
                 .flatMap(List::stream)
                 .mapToLong(request -> request.length)
                 .sum();
         double seconds = durationMillis / 1e3;
-        for (int count = Integer.parseInt(arguments[1]); count > 0; count--) {
+        for (int count = options.get("replays").intValue(); count > 0; count--) {
             Replay replay = replayRequests(recorder);
             System.out.printf(
-                    "%.3f cores; per second: %.0f transactions, %.0f folds, %.0f mismatches, %.0f MB of requests, %.0f MB of log%n",
-                    replay.cpuNanos() / 1e9 / seconds,
+                    "cores: %.3f ordering, %.3f layout; per second: %.2f ms in staged commits, %.0f transactions, %.0f folds,"
+                            + " %.0f mismatches, %.0f MB of requests, %.0f MB of log%n",
+                    replay.orderingNanos() / 1e9 / seconds,
+                    replay.layoutNanos() / 1e9 / seconds,
+                    replay.stagedCommitNanos() / 1e6 / seconds,
                     replay.metrics().transactions().count() / seconds,
                     replay.metrics().folds().count() / seconds,
                     replay.metrics().mismatches().count() / seconds,
@@ -78,24 +96,26 @@ final class SequencerBenchmark {
         SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
         Sequencer sequencer = recorder.createSequencer(metrics);
         AtomicLong logBytes = new AtomicLong();
-        long cpuNanos = -THREADS.getCurrentThreadCpuTime();
+        long stagedCommitNanos = 0;
+        long orderingNanos = -THREADS.getCurrentThreadCpuTime();
+        long layoutNanos;
         try (ExecutorService appender = Executors.newSingleThreadExecutor()) {
             for (int count = recorder.getRequestsByMillisecond().size(); count > 0; count--) {
-                orderRequests(
+                stagedCommitNanos += orderRequests(
                         sequencer,
                         decoded.take(),
                         batch -> appender.execute(
                                 () -> logBytes.addAndGet(EntryFormat.getEncodedBytes(batch.assembleEntry()))));
             }
-            cpuNanos += THREADS.getCurrentThreadCpuTime();
+            orderingNanos += THREADS.getCurrentThreadCpuTime();
+            layoutNanos = Futures.getUnchecked(appender.submit(THREADS::getCurrentThreadCpuTime));
         }
-        Replay replay = new Replay(cpuNanos, sequencer.getLastTimestamp(), logBytes.get(), metrics);
         Verify.verify(
-                replay.lastTimestamp() == recorder.getLastTimestamp(),
+                sequencer.getLastTimestamp() == recorder.getLastTimestamp(),
                 "the replay ended at timestamp %s, but the recording at %s",
-                replay.lastTimestamp(),
+                sequencer.getLastTimestamp(),
                 recorder.getLastTimestamp());
-        return replay;
+        return new Replay(orderingNanos, layoutNanos, stagedCommitNanos, logBytes.get(), metrics);
     }
 
     /** Orders {@code request} before any later one, so that a replay has the order of its recording. */
@@ -107,16 +127,21 @@ final class SequencerBenchmark {
         }
     }
 
-    /** A chunk takes its timestamp when its entry ends, so that happens as it was recorded. */
-    private static void orderRequests(Sequencer sequencer, List<SequencerRequest> requests, Consumer<Batch> consumer) {
+    /** Returns the CPU time of the staged commits. A chunk takes its timestamp when its entry ends, so that happens as it was recorded. */
+    private static long orderRequests(Sequencer sequencer, List<SequencerRequest> requests, Consumer<Batch> consumer) {
+        long stagedCommitNanos = 0;
         for (SequencerRequest request : requests) {
+            boolean isStaged = request instanceof CommitRequest commit && commit.stage() != null;
+            stagedCommitNanos -= isStaged ? THREADS.getCurrentThreadCpuTime() : 0;
             orderRequest(sequencer, request, new CompletableFuture<>());
+            stagedCommitNanos += isStaged ? THREADS.getCurrentThreadCpuTime() : 0;
             if (request instanceof SequencerRequest.AppendChunk) {
                 takeBatches(sequencer, consumer);
             }
         }
         sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
         takeBatches(sequencer, consumer);
+        return stagedCommitNanos;
     }
 
     private static void takeBatches(Sequencer sequencer, Consumer<Batch> consumer) {

@@ -9,7 +9,7 @@ class SequencerBenchmarkTest {
     @Test
     void freightMixIsFoldedWithoutMismatches() throws InterruptedException {
         SequencerMetrics metrics = SequencerBenchmark.replayRequests(
-                        new RequestRecorder(FreightMix.Kind.FREIGHT, 30, 15))
+                        new RequestRecorder(FreightMix.computeRates(2.4), 30, 15))
                 .metrics();
 
         assertThat(metrics.transactions().count()).isGreaterThan(30 * 120);
