@@ -3,14 +3,28 @@ package dev.tidemark.commit.protocol;
 import dev.tidemark.commit.change.Effect;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.sql.catalog.Catalog;
+import java.util.List;
 
 /**
  * An {@link Effect} in the form that the sequencer copies into the log.
  *
  * @param changes a change list, see {@link ChangeCursor}
  * @param output the result of {@link StatementOutput#encode}
+ * @param bounds those of some columns of {@code changes}
  */
-public record EncodedEffect(Bytes changes, Bytes output) {
+public record EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds) {
+    public EncodedEffect(Bytes changes, Bytes output) {
+        this(changes, output, List.of());
+    }
+
+    public static EncodedEffect encodeWithBounds(Effect effect, Catalog catalog) {
+        return new EncodedEffect(
+                ChangeCursor.encode(effect.changes()),
+                effect.output().encode(),
+                ColumnBounds.computeAll(effect.changes(), catalog));
+    }
+
     public static EncodedEffect encode(Effect effect) {
         return new EncodedEffect(
                 ChangeCursor.encode(effect.changes()), effect.output().encode());

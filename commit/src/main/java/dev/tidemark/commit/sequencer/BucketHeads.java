@@ -8,6 +8,12 @@ package dev.tidemark.commit.sequencer;
  * a search compares the hash of every entry that it visits.
  */
 final class BucketHeads {
+    /** A search visits only the entries after its timestamp, which are normally a small part of their ring. */
+    private static final int MIN_SLOTS_PER_BUCKET = 4;
+
+    private static final int MAX_SLOTS_PER_BUCKET = 16;
+    private static final int MAX_CACHED_BUCKET_COUNT = 1 << 17;
+
     private final int[] heads;
     private final int mask;
 
@@ -15,6 +21,13 @@ final class BucketHeads {
     BucketHeads(int bucketCount) {
         heads = new int[bucketCount];
         mask = bucketCount - 1;
+    }
+
+    /** Returns the buckets of a ring whose {@code slotCount} is a power of two. */
+    static BucketHeads createForSlots(int slotCount) {
+        return new BucketHeads(Math.max(
+                slotCount / MAX_SLOTS_PER_BUCKET,
+                Math.min(MAX_CACHED_BUCKET_COUNT, Math.ceilDiv(slotCount, MIN_SLOTS_PER_BUCKET))));
     }
 
     /** Returns the newest entry with {@code hash}'s bucket, which is below {@code nextEntry}, or at most 0 if there is none. */

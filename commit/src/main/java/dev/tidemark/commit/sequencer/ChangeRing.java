@@ -27,9 +27,6 @@ final class ChangeRing {
     /** The difference between two positions that have the same offset in consecutive passes through the data. */
     private static final long LAP = 1L << Integer.SIZE;
 
-    /** A search visits only the changes after its timestamp, which are normally a small part of the ring. */
-    private static final int SLOTS_PER_BUCKET = 4;
-
     private static final int SHORTCUT_SPACING = 16;
     private static final int SEARCH_CACHE_SIZE = 256;
 
@@ -76,11 +73,15 @@ final class ChangeRing {
     }
 
     ChangeRing(long maxBytes, EvictionListener listener) {
-        int slotCount = Integer.highestOneBit(Math.toIntExact(maxBytes / BYTES_PER_CHANGE));
+        this(Math.toIntExact(maxBytes / BYTES_PER_CHANGE), Math.toIntExact(maxBytes / 4 * 3), listener);
+    }
+
+    ChangeRing(int maxChangeCount, int dataBytes, EvictionListener listener) {
+        int slotCount = Integer.highestOneBit(maxChangeCount);
         slotMask = slotCount - 1;
         slots = new long[slotCount * SLOT_LENGTH];
-        buckets = new BucketHeads(Math.ceilDiv(slotCount, SLOTS_PER_BUCKET));
-        data = new byte[Math.toIntExact(maxBytes / 4 * 3)];
+        buckets = BucketHeads.createForSlots(slotCount);
+        data = new byte[dataBytes];
         this.listener = listener;
         Arrays.fill(searchedTimestamps, Long.MIN_VALUE);
     }
@@ -105,6 +106,10 @@ final class ChangeRing {
     void appendMarker(int tableId, int keyHash, long timestamp) {
         fillSlot(tableId, keyHash, timestamp, 0);
         nextSequence++;
+    }
+
+    long getOldestSequence() {
+        return oldestSequence;
     }
 
     long getNewestSequence() {
@@ -135,19 +140,17 @@ final class ChangeRing {
     }
 
     /**
-     * Returns a table's changes from its {@code newestSequence} back to {@code minSequence}, which must be in the ring.
+     * Adds to {@code sequences} a table's changes from its {@code newestSequence} back to {@code minSequence}, which must be in the ring.
      *
      * <p>Each is charged to {@code scanBudget}.
      */
-    LongArrayList listTableChanges(long minSequence, long newestSequence, WorkBudget scanBudget) {
-        LongArrayList sequences = new LongArrayList();
+    void collectTableChanges(long minSequence, long newestSequence, WorkBudget scanBudget, LongArrayList sequences) {
         for (long sequence = newestSequence;
                 sequence >= minSequence;
                 sequence = slots[getSlot(sequence) + PREVIOUS_IN_TABLE]) {
             scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
             sequences.add(sequence);
         }
-        return sequences;
     }
 
     /** Returns whether a change from {@code minSequence} on, which must be in the ring, has a key with {@code keyHash}. */

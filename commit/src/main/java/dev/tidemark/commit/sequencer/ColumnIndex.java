@@ -19,7 +19,6 @@ import java.util.Set;
  * follow, and not at all if none does. Like {@link ChangeRing}, it links entries backward in time.
  */
 final class ColumnIndex {
-    private static final int SLOTS_PER_BUCKET = 4;
     private static final int BATCH_SIZE = 64;
 
     private final ChangeRing ring;
@@ -47,7 +46,7 @@ final class ColumnIndex {
         sequences = new long[slotCount];
         hashes = new int[slotCount];
         previousInBucket = new long[slotCount];
-        buckets = new BucketHeads(Math.ceilDiv(slotCount, SLOTS_PER_BUCKET));
+        buckets = BucketHeads.createForSlots(slotCount);
     }
 
     /** Empties the index, and makes it an index of {@code newColumns}. */
@@ -63,8 +62,8 @@ final class ColumnIndex {
      */
     void indexChanges(long minSequence, long newestSequence, WorkBudget scanBudget) {
         boolean continues = firstSequence <= minSequence && minSequence <= lastSequence + 1;
-        LongArrayList added =
-                ring.listTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, scanBudget);
+        LongArrayList added = new LongArrayList();
+        ring.collectTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, scanBudget, added);
         if (!continues) {
             oldestEntry = nextEntry;
             firstSequence = minSequence;

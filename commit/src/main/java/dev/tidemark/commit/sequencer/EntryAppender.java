@@ -6,6 +6,7 @@ import dev.tidemark.log.ReplicatedLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -17,11 +18,14 @@ final class EntryAppender implements AutoCloseable {
     /** Up to this size, assembling an entry takes less time than waking the other thread. */
     private static final long MAX_INLINE_BYTES = 8 << 10;
 
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("entry-appender").daemon().factory());
+    private final ExecutorService executor;
 
     /** The batches that {@link #executor} has yet to hand to the log. The append window bounds them. */
     private final AtomicInteger queuedCount = new AtomicInteger();
+
+    EntryAppender(ThreadFactory threadFactory) {
+        executor = Executors.newSingleThreadExecutor(threadFactory);
+    }
 
     CompletableFuture<AppendResult> appendBatch(ReplicatedLog log, long term, Batch batch) {
         if (queuedCount.get() == 0 && batch.estimateBytes() <= MAX_INLINE_BYTES) {

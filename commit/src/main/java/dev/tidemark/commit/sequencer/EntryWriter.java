@@ -8,7 +8,6 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.TransactionId;
-import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
 import dev.tidemark.commit.protocol.EncodedEffect;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class EntryWriter {
     /** An entry ends after the request that takes it past this size. */
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
-
-    /** The tail holds the markers of all transaction ids under this table, whichever has their outcome. */
-    private static final int ID_MARKER_TABLE_ID = SystemTables.PERMANENT_OUTCOMES.id();
 
     /** A client whose clock is ahead causes one control record in this period, during which all ids are probed. */
     private static final long EARLY_ID_PERIOD_MICROS = 10_000_000;
@@ -114,7 +110,7 @@ final class EntryWriter {
             for (; statementIndex < transaction.endIndex(); statementIndex++) {
                 if (!request.statements().get(statementIndex).isDiscarded()) {
                     EncodedEffect effect = result.effects().get(statementIndex);
-                    tail.appendChanges(timestamp, new ChangeCursor(effect.changes()));
+                    tail.appendChanges(timestamp, effect);
                     sizeBytes += effect.changes().getLength() + effect.output().getLength();
                 }
             }
@@ -162,7 +158,7 @@ final class EntryWriter {
 
     /** Makes the requests that read before {@code timestamp}, and have an id with the hash {@code idHash}, end in a mismatch. */
     void markTransactionId(int idHash, long timestamp) {
-        tail.appendMarker(ID_MARKER_TABLE_ID, idHash, timestamp);
+        tail.markId(idHash, timestamp);
     }
 
     /**
@@ -182,7 +178,11 @@ final class EntryWriter {
 
     /** Returns whether an id with the hash {@code idHash} may have been marked after {@code readTimestamp}. */
     boolean mayHaveOutcome(int idHash, long readTimestamp) {
-        return tail.mayHaveChangedKey(ID_MARKER_TABLE_ID, idHash, readTimestamp);
+        // A purge and a restore write permanent outcomes like other rows.
+        int tableId = SystemTables.PERMANENT_OUTCOMES.id();
+        return tail.mayHaveMarkedId(idHash, readTimestamp)
+                || (tail.mayHaveChangedTable(tableId, readTimestamp)
+                        && tail.mayHaveChangedKey(tableId, idHash, readTimestamp));
     }
 
     /** Sends {@code response} when everything appended so far has committed. */

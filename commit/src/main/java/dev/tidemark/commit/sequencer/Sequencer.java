@@ -58,6 +58,7 @@ public final class Sequencer {
     private long commitRequestCount;
     private long lastBatchMicros;
     private long lastDecayMicros;
+    private volatile long tailSpanMicros;
 
     /** The step count of {@link #foldEvaluator} from which further folds wait for the next slice. */
     private long sliceEndSteps = FOLD_SLICE_STEPS;
@@ -169,7 +170,10 @@ public final class Sequencer {
         }
         long nowMicros = clock.getMonotonicMicros();
         Batch batch = entryWriter.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
-        lastBatchMicros = batch == null ? lastBatchMicros : nowMicros;
+        if (batch != null) {
+            lastBatchMicros = nowMicros;
+            tailSpanMicros = getLastTimestamp() - tail.getEvictedTimestamp();
+        }
         return batch;
     }
 
@@ -188,6 +192,11 @@ public final class Sequencer {
 
     public long getLastTimestamp() {
         return entryWriter.getLastTimestamp();
+    }
+
+    /** Returns the age up to which a snapshot gets no mismatch for evicted changes. Any thread may call this method. */
+    long getTailSpanMicros() {
+        return tailSpanMicros;
     }
 
     /** Returns the most contended keys. Any thread may call this method. */

@@ -23,6 +23,7 @@ import dev.tidemark.log.ReplicatedLog;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -48,21 +49,14 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private static final long RESERVATION_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NOT_LEADING = -1;
 
-    /** Many times the stack of the thread that built a request, so that decoding and comparing its reads cannot overflow it. */
-    private static final long STACK_BYTES = 16 << 20;
-
     private final Transport transport;
     private final long maxTailBytes;
     private final SequencerMetrics metrics;
     private final StandbyWarmUp warmUp;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unansweredCount = new AtomicInteger();
-    private final Thread thread = Thread.ofPlatform()
-            .name("sequencer")
-            .stackSize(STACK_BYTES)
-            .daemon()
-            .unstarted(this::run);
-    private final EntryAppender appender = new EntryAppender();
+    private final Thread thread;
+    private final EntryAppender appender;
     private volatile AppliedState applied = new AppliedState(ClusterState.INITIAL);
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable ReplicatedLog log;
@@ -81,7 +75,16 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         this.transport = transport;
         metrics = SequencerMetrics.register(registry);
         warmUp = new StandbyWarmUp(transport, registry);
+        thread = MeteredThreads.createFactory("sequencer", registry).newThread(this::run);
+        appender = new EntryAppender(MeteredThreads.createFactory("entry-appender", registry));
         registry.gauge("tidemark.sequencer.queue", unansweredCount);
+        TimeGauge.builder(
+                        "tidemark.sequencer.tail.span",
+                        () -> epoch instanceof Epoch current
+                                ? current.sequencer().getTailSpanMicros()
+                                : 0,
+                        TimeUnit.MICROSECONDS)
+                .register(registry);
     }
 
     /** Starts to serve requests whenever {@code replicatedLog}, whose state machine this is, leads. */

@@ -6,6 +6,8 @@ import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.ColumnBounds;
+import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -15,6 +17,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The most recent changes, including those that are still being replicated, bounded in bytes.
  *
- * <p>An equality read costs one hash look-up per key. Any other read scans the table's changes since its timestamp, which
- * are few for a request that is nearly caught up. A read that the tail cannot answer throws {@link TooLargeException}.
+ * <p>An equality read costs one hash look-up per key. Any other read scans the table's changes since its timestamp, and
+ * skips the large statements whose {@link ColumnBounds} exclude it. A read that the tail cannot answer throws {@link TooLargeException}.
  */
 final class Tail {
     private static final int MAX_INDEX_COUNT = 16;
@@ -42,6 +45,8 @@ final class Tail {
     private final Int2ObjectOpenHashMap<TableTail> tables = new Int2ObjectOpenHashMap<>();
     private final long startTimestamp;
     private final ChangeRing ring;
+    private final IdMarkers ids;
+    private long evictedTimestamp;
 
     /** The least recently used comes first. */
     private final LinkedHashMap<IndexKey, ColumnIndex> indexes = new LinkedHashMap<>();
@@ -50,29 +55,64 @@ final class Tail {
 
     Tail(long startTimestamp, long maxBytes) {
         this.startTimestamp = startTimestamp;
-        ring = new ChangeRing(maxBytes, this::invalidateTable);
+        ring = new ChangeRing(maxBytes, this::recordEviction);
+        ids = new IdMarkers(startTimestamp, maxBytes);
+        evictedTimestamp = startTimestamp;
     }
 
-    /** Appends the remaining changes of {@code changes}. An additive one only invalidates its table. */
-    void appendChanges(long timestamp, ChangeCursor changes) {
-        TableTail table = null;
-        int tableId = 0;
-        while (changes.advance()) {
-            if (table == null || changes.getTableId() != tableId) {
-                tableId = changes.getTableId();
-                table = getTable(tableId);
-            }
-            if (changes.isAdditive()) {
-                invalidateTable(tableId, timestamp);
-            } else {
-                table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+    /** Appends the changes of {@code effect}. An additive one only invalidates its table. */
+    void appendChanges(long timestamp, EncodedEffect effect) {
+        ChangeCursor changes = new ChangeCursor(effect.changes());
+        for (boolean hasChange = changes.advance(); hasChange; ) {
+            int tableId = changes.getTableId();
+            TableTail table = getTable(tableId);
+            long previousSequence = table.newestSequence;
+            do {
+                if (changes.isAdditive()) {
+                    invalidateTable(tableId, timestamp);
+                } else {
+                    table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+                }
+                hasChange = changes.advance();
+            } while (hasChange && changes.getTableId() == tableId);
+            if (!effect.bounds().isEmpty()) {
+                addBounds(tableId, previousSequence, effect.bounds());
             }
         }
     }
 
-    /** Appends a change of which only {@link #mayHaveChangedKey} learns, to a table that is not otherwise read. */
-    void appendMarker(int tableId, int keyHash, long timestamp) {
-        ring.appendMarker(tableId, keyHash, timestamp);
+    /** Keeps those of {@code bounds} that describe the changes of the table after {@code previousSequence}. */
+    private void addBounds(int tableId, long previousSequence, List<ColumnBounds> bounds) {
+        TableTail table = getTable(tableId);
+        List<ColumnBounds> tableBounds = new ArrayList<>(bounds);
+        tableBounds.removeIf(columnBounds -> columnBounds.tableId() != tableId);
+        if (!tableBounds.isEmpty() && table.newestSequence > previousSequence) {
+            table.boundedChanges.addFirst(new BoundedChanges(previousSequence, table.newestSequence, tableBounds));
+        }
+    }
+
+    private void recordEviction(int tableId, long timestamp) {
+        TableTail table = getTable(tableId);
+        table.horizon = Math.max(table.horizon, timestamp);
+        evictedTimestamp = Math.max(evictedTimestamp, timestamp);
+        if (table.boundedChanges.peekLast() instanceof BoundedChanges oldest
+                && oldest.lastSequence() < ring.getOldestSequence()) {
+            table.boundedChanges.removeLast();
+        }
+    }
+
+    /** Notes that a transaction id with {@code idHash} has got an outcome or a barrier at {@code timestamp}. */
+    void markId(int idHash, long timestamp) {
+        ids.markId(idHash, timestamp);
+    }
+
+    boolean mayHaveMarkedId(int idHash, long afterTimestamp) {
+        return ids.mayHaveMarkedId(idHash, afterTimestamp);
+    }
+
+    /** Returns the timestamp after which no change has been evicted. */
+    long getEvictedTimestamp() {
+        return evictedTimestamp;
     }
 
     /** Notes that the table changed at {@code timestamp} in ways that the tail does not hold. */
@@ -158,7 +198,7 @@ final class Tail {
         }
         Set<Bytes> matchingKeys = new LinkedHashSet<>();
         List<Update> matches = new ArrayList<>();
-        ring.listTableChanges(minSequence, getTable(definition.id()).newestSequence, scanBudget)
+        listCandidateChanges(definition.id(), condition, minSequence, scanBudget)
                 .forEach((long sequence) -> {
                     RowChange change = ring.getChange(sequence).decode();
                     Updates.addMatches(change, condition::matches, matches);
@@ -218,10 +258,30 @@ final class Tail {
         }
         List<Update> updates = new ArrayList<>(0);
         Predicate<Row> selector = RowSelector.compile(spec)::matches;
-        ring.listTableChanges(minSequence, getTable(spec.tableId()).newestSequence, scanBudget)
+        listCandidateChanges(spec.tableId(), spec.condition(), minSequence, scanBudget)
                 .forEach((long sequence) ->
                         Updates.addMatches(ring.getChange(sequence).decode(), selector, updates));
         return updates;
+    }
+
+    /** Returns the table's changes from {@code minSequence} on, newest first, except those whose bounds exclude {@code condition}. */
+    private LongArrayList listCandidateChanges(
+            int tableId, KeyCondition condition, long minSequence, WorkBudget scanBudget) {
+        TableTail table = getTable(tableId);
+        LongArrayList sequences = new LongArrayList();
+        long newestSequence = table.newestSequence;
+        for (BoundedChanges changes : table.boundedChanges) {
+            if (changes.lastSequence() < minSequence) {
+                break;
+            }
+            if (changes.excludes(condition)) {
+                scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
+                ring.collectTableChanges(changes.lastSequence() + 1, newestSequence, scanBudget, sequences);
+                newestSequence = changes.previousSequence();
+            }
+        }
+        ring.collectTableChanges(minSequence, newestSequence, scanBudget, sequences);
+        return sequences;
     }
 
     /** Selects from the net changes of the primary keys {@code keys}, so the cost hardly depends on how often they changed. */
@@ -296,6 +356,9 @@ final class Tail {
     private static final class TableTail {
         /** Newest first. */
         private final ArrayDeque<StagedCommit> stagedCommits = new ArrayDeque<>(0);
+
+        /** Newest first. */
+        private final ArrayDeque<BoundedChanges> boundedChanges = new ArrayDeque<>(0);
 
         private long newestSequence = ChangeRing.NONE;
         /** The tail holds every change after this timestamp, except those of {@link #stagedCommits}. */

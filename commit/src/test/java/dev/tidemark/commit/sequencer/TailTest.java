@@ -9,6 +9,8 @@ import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
@@ -67,9 +69,8 @@ class TailTest {
     }
 
     private static void appendChange(Tail tail, long timestamp, RowChange change) {
-        tail.appendChanges(
-                timestamp,
-                new ChangeCursor(ChangeCursor.encode(List.of(new TableChanges(TABLE.id(), false, List.of(change))))));
+        Bytes changes = ChangeCursor.encode(List.of(new TableChanges(TABLE.id(), false, List.of(change))));
+        tail.appendChanges(timestamp, new EncodedEffect(changes, Bytes.EMPTY));
     }
 
     private static ReadSpec createKeyRead(int column, long key) {

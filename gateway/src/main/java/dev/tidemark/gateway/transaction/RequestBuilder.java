@@ -70,7 +70,7 @@ final class RequestBuilder {
                                             statement.getContext().retainSettings(plan.getSettingNames()),
                                             statement.copySequenceValues())
                                     .encode(),
-                    effect == null ? null : EncodedEffect.encode(effect),
+                    effect == null ? null : EncodedEffect.encodeWithBounds(effect, liveTransaction.getCatalog()),
                     selections == null ? null : selections.get(statements.size()),
                     statement.getReceived()));
         }

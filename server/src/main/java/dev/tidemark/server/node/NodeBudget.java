@@ -26,6 +26,9 @@ record NodeBudget(long statementBytes, long workerBytes, long logBytes, long seq
     /** A longer tail would only hold changes that are older than any request. */
     private static final long MAX_SEQUENCER_BYTES = 128 << 20;
 
+    /** A cluster with dedicated log replicas can commit millions of changes per second. */
+    private static final long MAX_DEDICATED_SEQUENCER_BYTES = 1 << 30;
+
     static NodeBudget divideProcess(Set<Role> roles) {
         return divide(Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors(), roles);
     }
@@ -40,7 +43,8 @@ record NodeBudget(long statementBytes, long workerBytes, long logBytes, long seq
                 (long) (statements * scaledBytes),
                 (long) (worker * scaledBytes),
                 (long) (log * scaledBytes),
-                Math.min(MAX_SEQUENCER_BYTES, (long) (sequencer * scaledBytes)),
+                Math.min(roles.equals(Set.of(Role.LOG)) ? MAX_DEDICATED_SEQUENCER_BYTES : MAX_SEQUENCER_BYTES, (long)
+                        (sequencer * scaledBytes)),
                 processorCount);
     }
 }
