@@ -73,9 +73,10 @@ public final class WriteExpansion {
                 .withConstraintName(table.primaryKeyName());
     }
 
-    /** Returns whether inserted keys can collide. Hidden row ids are unique by construction, and additive rows are summed. */
+    /** Returns whether inserted keys can collide. Hidden row ids and the keys of a backup are unique by construction, and additive rows are summed. */
     static boolean hasChosenKeys(TableDefinition table) {
         return table.kind() != TableKind.ACCUMULATION
+                && table.kind() != TableKind.RESTORING
                 && !(table.kind() == TableKind.BASE
                         && table.columns().get(table.primaryKey().getFirst()).hidden());
     }

@@ -353,7 +353,8 @@ public final class ClusterController {
     /** The serving time grows only if the proposal commits, so a leader without a majority adds nothing to it. */
     private void advanceRetention(long servedMillis, NodeHealth health, long minSince, long nowMillis) {
         holdMillisByTimestamp.values().removeIf(renewedMillis -> nowMillis - renewedMillis >= GATEWAY_TIMEOUT_MILLIS);
-        long oldestReadTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
+        long leasedTimestamp = holdMillisByTimestamp.isEmpty() ? Long.MAX_VALUE : holdMillisByTimestamp.firstKey();
+        long oldestReadTimestamp = Long.MAX_VALUE;
         for (NodeReport report : health.reports().values()) {
             GatewayStatus gateway = report.heartbeat().gateway();
             if (gateway != null && keepsHold(report.heartbeat().node(), report.ageMillis(), nowMillis)) {
@@ -367,8 +368,8 @@ public final class ClusterController {
             oldestReadTimestamp = 0;
         }
         // A new leader does not know the holds until their owners have had time to renew them.
-        RetentionAdvanced next =
-                retention.computeNext(servedMillis, clock.getWallMicros(), oldestReadTimestamp, minSince);
+        RetentionAdvanced next = retention.computeNext(
+                servedMillis, clock.getWallMicros(), oldestReadTimestamp, leasedTimestamp, minSince);
         log.proposeRecord(
                 health.leadingMillis() < GATEWAY_TIMEOUT_MILLIS
                         ? new RetentionAdvanced(0, 0, next.expiryTimestamp(), servedMillis)

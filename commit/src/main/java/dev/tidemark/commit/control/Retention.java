@@ -45,14 +45,17 @@ final class Retention {
     /**
      * Returns the bounds at the serving time {@code servedMillis}.
      *
+     * @param leasedTimestamp the oldest timestamp of a backup or restore, which may be of any age
      * @param minSince the history before it exceeds its disk space, and is discarded despite the retention and all holds
      */
-    RetentionAdvanced computeNext(long servedMillis, long wallMicros, long oldestReadTimestamp, long minSince) {
+    RetentionAdvanced computeNext(
+            long servedMillis, long wallMicros, long oldestReadTimestamp, long leasedTimestamp, long minSince) {
         long heldTimestamp = Math.max(
                 oldestReadTimestamp,
                 getSampleBefore(servedMillis, getMaxHistoryAge()).timestamp());
         long since = Math.min(
-                getSampleBefore(servedMillis, options.historyRetention()).timestamp(), heldTimestamp);
+                getSampleBefore(servedMillis, options.historyRetention()).timestamp(),
+                Math.min(heldTimestamp, leasedTimestamp));
         // Clients take the times of their ids from correct clocks, so one wrong sample must not make new ids too old.
         long expiryTimestamp = Math.min(
                 getSampleBefore(servedMillis, options.outcomeRetention()).timeMicros(),

@@ -218,6 +218,17 @@ class ClusterControllerTest {
     }
 
     @Test
+    void keepsHistoryForABackupLongerThanForAStatement() {
+        SimulatedController cluster = startCluster(3, 3);
+        long backupTimestamp = cluster.getState().lastTimestamp();
+        for (long seconds = 0; seconds < Retention.MAX_READ_HOLD.plusMinutes(2).toSeconds(); seconds += 5) {
+            cluster.controller.renewLease(new GatewayStatus(Set.of(), backupTimestamp));
+            cluster.runFor(ofSeconds(5));
+        }
+        assertThat(cluster.getState().since()).isEqualTo(backupTimestamp);
+    }
+
+    @Test
     void keepsOutcomesThroughAJumpOfTheWallClock() {
         SimulatedController cluster = startCluster(3, 3);
         long commitTimestamp = cluster.getState().lastTimestamp();

@@ -61,8 +61,12 @@ public final class AdminClient implements AutoCloseable {
 
     /** {@code config} loads that of any node. It is called again to find the leader, because its seeds may change. */
     public AdminClient(Supplier<NodeConfig> config) {
+        this(config, 1);
+    }
+
+    AdminClient(Supplier<NodeConfig> config, int eventLoopCount) {
         this.config = config;
-        transport = config.get().createTransport(OWN_ADDRESS, 1);
+        transport = config.get().createTransport(OWN_ADDRESS, eventLoopCount);
         leader = new LeaderClient(transport, () -> config.get().listKnownLogReplicas());
     }
 

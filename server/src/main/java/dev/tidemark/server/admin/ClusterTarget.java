@@ -29,9 +29,17 @@ public final class ClusterTarget extends LocalTarget {
         return configFile == null;
     }
 
-    public AdminClient connect() {
-        return new AdminClient(
-                () -> configFile == null ? getCluster().getNodes().getFirst().loadConfig() : loadConfig(null));
+    AdminClient connect() {
+        return connect(1);
+    }
+
+    public AdminClient connect(int eventLoopCount) {
+        return new AdminClient(this::loadAnyConfig, eventLoopCount);
+    }
+
+    /** Returns the configuration of any node of the cluster. */
+    public NodeConfig loadAnyConfig() {
+        return configFile == null ? getCluster().getNodes().getFirst().loadConfig() : loadConfig(null);
     }
 
     /** Returns the configuration of one node, which is named by {@code nodeId} or by the configuration file. */

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.server.support.OperatorException;
+import dev.tidemark.server.support.ParallelTasks;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -12,23 +13,32 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a backup: a magic number and a version, and then each record after its length and CRC32C. */
 final class BackupFile {
     private static final int MAGIC = 0x54444D42;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
-    /** The version of releases up to 0.2.0, which has no outcomes. */
+    /** The version of releases up to 0.2.0, which has no outcomes. Version 2, up to 0.4.0, is not compressed. */
     private static final int FIRST_FORMAT_VERSION = 1;
 
     private static final int MAX_RECORD_BYTES = 256 << 20;
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final Codec<BackupRecord> CODEC = Codec.of(BackupRecord.class);
 
     private BackupFile() {}
+
+    interface BlockListener {
+        void acceptBlock(BackupRecord.Block block) throws IOException;
+    }
+
+    /** Returns a pool for compressing, decompressing and hashing blocks. */
+    static ParallelTasks createBlockTasks() {
+        return new ParallelTasks(Runtime.getRuntime().availableProcessors(), MAX_QUEUED_BYTES);
+    }
 
     static void writeHeader(DataOutputStream output, BackupRecord.Header header) throws IOException {
         output.writeInt(MAGIC);
@@ -36,34 +46,50 @@ final class BackupFile {
         writeRecord(output, header);
     }
 
+    /** Several threads may call it with one {@code output}. */
     static void writeRecord(DataOutputStream output, BackupRecord record) throws IOException {
         byte[] encoded = CODEC.encode(record);
-        output.writeInt(encoded.length);
-        output.writeInt(computeChecksum(encoded));
-        output.write(encoded);
+        int checksum = computeChecksum(encoded);
+        synchronized (output) {
+            output.writeInt(encoded.length);
+            output.writeInt(checksum);
+            output.write(encoded);
+        }
     }
 
-    /** Passes all rows to {@code consumer}, and fails unless the file is complete and they match its digests. */
-    static Summary readFile(Path file, Consumer<BackupRecord.Rows> consumer) throws IOException {
+    /** Fails unless {@code file} is complete and its rows match its digests. */
+    static Summary verifyFile(Path file) throws IOException {
+        Map<Integer, TableDigest> digests = new ConcurrentHashMap<>();
+        Summary summary;
+        try (ParallelTasks tasks = createBlockTasks()) {
+            summary = readBlocks(
+                    file,
+                    block -> tasks.submitTask(
+                            block.byteCount(), () -> TableDigest.addRows(digests, block.tableId(), block.rows())));
+            tasks.awaitTasks();
+        }
+        summary.header().listTables().forEach(table -> digests.putIfAbsent(table.id(), TableDigest.EMPTY));
+        checkContents(file, summary.digests().equals(digests), "its rows differ from its digests");
+        digests.keySet().removeIf(tableId -> tableId < SystemTables.FIRST_USER_ID);
+        return new Summary(summary.header(), digests, summary.outcomeHorizon());
+    }
+
+    /** Passes all blocks to {@code listener} in order. It checks their checksums, and returns the file's digests unchecked. */
+    static Summary readBlocks(Path file, BlockListener listener) throws IOException {
         try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             checkContents(file, input.readInt() == MAGIC, "it is no Tidemark backup");
             int version = input.readInt();
             checkContents(
                     file,
-                    version == FORMAT_VERSION || version == FIRST_FORMAT_VERSION,
+                    version >= FIRST_FORMAT_VERSION && version <= FORMAT_VERSION,
                     "it has format version " + version + ", which needs another release");
             BackupRecord.Header header = (BackupRecord.Header) readRecord(file, input);
-            Map<Integer, TableDigest> digests = new HashMap<>();
-            header.listTables().forEach(table -> digests.put(table.id(), TableDigest.EMPTY));
             BackupRecord record;
-            while ((record = readRecord(file, input)) instanceof BackupRecord.Rows rows) {
-                TableDigest.addBlock(digests, rows);
-                consumer.accept(rows);
+            while ((record = readRecord(file, input)) instanceof BackupRecord.Block block) {
+                listener.acceptBlock(block);
             }
             BackupRecord.Trailer trailer = (BackupRecord.Trailer) record;
-            checkContents(file, trailer.digests().equals(digests), "its rows differ from its digests");
-            digests.keySet().removeIf(tableId -> tableId < SystemTables.FIRST_USER_ID);
-            return new Summary(header, digests, trailer.outcomeHorizon());
+            return new Summary(header, trailer.digests(), trailer.outcomeHorizon());
         } catch (EOFException truncated) {
             throw createError(file, "it is truncated");
         }
@@ -93,7 +119,7 @@ final class BackupFile {
         return new OperatorException("cannot use the backup %s: %s", file, problem);
     }
 
-    /** A backup without its rows. {@code digests} are those of the users' tables. */
+    /** A backup without its rows. After {@link #verifyFile}, {@code digests} are only those of the users' tables. */
     record Summary(
             BackupRecord.Header header,
             Map<Integer, TableDigest> digests,

@@ -1,9 +1,13 @@
 package dev.tidemark.server.backup;
 
+import com.github.luben.zstd.Zstd;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.Codec;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import java.util.Comparator;
@@ -11,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One record of a backup file, which is a {@link Header}, any number of {@link Rows} and a {@link Trailer}. */
+/** One record of a backup file, which is a {@link Header}, any number of {@link Block}s and a {@link Trailer}. */
 public sealed interface BackupRecord {
     /** {@code sequences} holds how many values of each sequence had been handed out. */
     @Tag(0xE6C9ACDC)
@@ -25,8 +29,46 @@ public sealed interface BackupRecord {
         }
     }
 
+    /** Some rows of one table. */
+    interface Block {
+        int tableId();
+
+        List<Row> rows();
+
+        /** Returns the approximate size of the rows' encodings. */
+        int byteCount();
+
+        default boolean hasOutcomes() {
+            return tableId() < SystemTables.FIRST_USER_ID;
+        }
+    }
+
+    /** Files up to release 0.4.0 hold it as a record of its own. */
     @Tag(0x8C6A33E8)
-    record Rows(int tableId, List<Row> rows) implements BackupRecord {}
+    record Rows(int tableId, List<Row> rows) implements BackupRecord, Block {
+        @Override
+        public int byteCount() {
+            return rows.stream().mapToInt(row -> row.getEncoded().length).sum();
+        }
+    }
+
+    /** {@code data} is a zstd frame that holds an encoded {@link Rows} of {@code byteCount} bytes. */
+    @Tag(1)
+    record CompressedRows(int tableId, int byteCount, Bytes data) implements BackupRecord, Block {
+        private static final int COMPRESSION_LEVEL = 1;
+        private static final Codec<Rows> CODEC = Codec.of(Rows.class);
+
+        static CompressedRows compressRows(Rows rows) {
+            byte[] encoded = CODEC.encode(rows);
+            return new CompressedRows(
+                    rows.tableId(), encoded.length, Bytes.wrap(Zstd.compress(encoded, COMPRESSION_LEVEL)));
+        }
+
+        @Override
+        public List<Row> rows() {
+            return CODEC.decode(Zstd.decompress(data.getArray(), byteCount)).rows();
+        }
+    }
 
     /**
      * Ends the file.

@@ -16,14 +16,10 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +28,6 @@ import java.util.function.UnaryOperator;
  * backup's digests; one catalog change then gives them their names and adds the views, so no client sees a part.
  */
 final class Restoration {
-    private static final int MAX_CONCURRENT_COMMITS = 16;
     private static final String TEMPORARY_NAME_PREFIX = "restoring_";
 
     private final AdminClient client;
@@ -48,11 +43,17 @@ final class Restoration {
         targetOutcomes = new TargetOutcomes(coordinator);
     }
 
-    /** @param awaitsTimedIds whether the tables appear only once a timed id with the current time is accepted */
-    BackupFile.Summary restoreFile(Path file, boolean awaitsTimedIds) throws IOException {
+    /** Fails if the cluster has or had tables. */
+    void checkTarget() {
         checkUnused(coordinator.refreshCatalog(cancellation));
-        BackupFile.Summary backup =
-                BackupUpgrade.upgradeBackup(BackupFile.readFile(file, _ -> {}), client, coordinator);
+    }
+
+    /**
+     * @param verified the result of verifying {@code file}
+     * @param awaitsTimedIds whether the tables appear only once a timed id with the current time is accepted
+     */
+    BackupFile.Summary restoreFile(Path file, BackupFile.Summary verified, boolean awaitsTimedIds) throws IOException {
+        BackupFile.Summary backup = BackupUpgrade.upgradeBackup(verified, client, coordinator);
         Catalog saved = backup.header().catalog();
         System.err.println("restoring " + backup.describe());
         Catalog loading = changeCatalog(current -> createLoadingCatalog(backup.header(), current));
@@ -64,10 +65,12 @@ final class Restoration {
                 .forEach((sequenceId, allocatedCount) ->
                         client.proposeRecord(new ControlRecord.SequenceAdvanced(sequenceId, allocatedCount)));
         targetOutcomes.deleteConflicts(file, backup, writer);
-        loadRows(file);
+        new RowLoader(writer, targetOutcomes::listInsertableRows).loadFile(file);
         writer.rebuildMissingKeys(saved);
         try (BackupSnapshot snapshot = new BackupSnapshot(client, coordinator)) {
-            if (!snapshot.computeDigests(backup.header().listTables()).equals(backup.digests())) {
+            if (!new TableScanner(snapshot, _ -> {})
+                    .scanTables(backup.header().listTables(), _ -> row -> row)
+                    .equals(backup.digests())) {
                 throw new OperatorException("the restored rows differ from the backup; restore into a new cluster");
             }
         }
@@ -136,23 +139,6 @@ final class Restoration {
                     "waiting %d s, until no timed request id of the source can pass for a new one; --no-wait skips this%n",
                     Math.ceilDiv(remainingMicros, 1_000_000));
             Uninterruptibles.sleepUninterruptibly(remainingMicros, TimeUnit.MICROSECONDS);
-        }
-    }
-
-    private void loadRows(Path file) throws IOException {
-        Deque<CompletableFuture<Void>> commits = new ArrayDeque<>();
-        try {
-            BackupFile.readFile(file, block -> {
-                if (commits.size() == MAX_CONCURRENT_COMMITS) {
-                    commits.remove().join();
-                }
-                commits.add(CompletableFuture.runAsync(
-                        () -> writer.insertRows(block.tableId(), targetOutcomes.listInsertableRows(block)),
-                        Thread::startVirtualThread));
-            });
-            commits.forEach(CompletableFuture::join);
-        } catch (CompletionException failure) {
-            throw new OperatorException("cannot write the rows (%s); restore into a new cluster", failure.getMessage());
         }
     }
 

@@ -16,6 +16,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.upgrade.UniqueKeyRepair;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the transactions of a restore. Any thread may call any method. */
 final class RestoreWriter {
@@ -40,8 +42,8 @@ final class RestoreWriter {
     }
 
     /** Releases up to 0.3.0 could store rows that violate a unique constraint. Those get their keys from {@link #rebuildMissingKeys}. */
-    void insertRows(int tableId, List<Row> rows) {
-        Supplier<Statement> insertion = () -> SystemWrites.createInsertion(tableId, openCursor(rows));
+    void insertRows(int tableId, List<List<Row>> blocks) {
+        Supplier<Statement> insertion = () -> SystemWrites.createInsertion(tableId, openCursor(blocks));
         try {
             commitStatement(insertion);
         } catch (SqlException failure) {
@@ -55,7 +57,7 @@ final class RestoreWriter {
 
     /** Nothing else may remove {@code rows} meanwhile. */
     void deleteRows(int tableId, List<Row> rows) {
-        commitStatement(() -> SystemWrites.createDeletion(tableId, openCursor(rows)));
+        commitStatement(() -> SystemWrites.createDeletion(tableId, openCursor(List.of(rows))));
     }
 
     void rebuildMissingKeys(Catalog saved) {
@@ -103,8 +105,22 @@ final class RestoreWriter {
                 insertion.input());
     }
 
-    private static UpdateCursor openCursor(List<Row> rows) {
-        return UpdateCursor.of(rows.stream().map(row -> new Update(row, 1)).toList());
+    /** Accesses each element of {@code blocks}, which may be a view that decompresses it, only when it is needed. */
+    private static UpdateCursor openCursor(List<List<Row>> blocks) {
+        Iterator<List<Row>> remaining = blocks.iterator();
+        return new UpdateCursor() {
+            @Override
+            public @Nullable List<Update> next() {
+                return remaining.hasNext()
+                        ? remaining.next().stream()
+                                .map(row -> new Update(row, 1))
+                                .toList()
+                        : null;
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     private static void runWithRetries(Runnable transaction) {

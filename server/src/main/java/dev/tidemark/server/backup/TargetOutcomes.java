@@ -54,10 +54,12 @@ final class TargetOutcomes {
     }
 
     /** Returns the rows of {@code block} whose keys are free after {@link #deleteConflicts}. */
-    List<Row> listInsertableRows(BackupRecord.Rows block) {
-        return block.rows().stream()
-                .filter(row -> !hasOutcomes(block) || !expiringIds.contains(TransactionId.fromKeyColumns(row)))
-                .toList();
+    List<Row> listInsertableRows(BackupRecord.Block block) {
+        return !block.hasOutcomes()
+                ? block.rows()
+                : block.rows().stream()
+                        .filter(row -> !expiringIds.contains(TransactionId.fromKeyColumns(row)))
+                        .toList();
     }
 
     private Set<StoredRow> findConflicts(Path file, BackupFile.Summary backup) throws IOException {
@@ -73,8 +75,8 @@ final class TargetOutcomes {
             }
         });
         if (horizon != null && !rowsById.isEmpty()) {
-            BackupFile.readFile(file, block -> {
-                if (hasOutcomes(block)) {
+            BackupFile.readBlocks(file, block -> {
+                if (block.hasOutcomes()) {
                     block.rows().forEach(row -> collectConflicts(row, rowsById, conflicts));
                 }
             });
@@ -122,9 +124,5 @@ final class TargetOutcomes {
 
     private static boolean isFence(StoredRow stored) {
         return !OutcomeRow.decode(stored.row()).getFirst().committed();
-    }
-
-    private static boolean hasOutcomes(BackupRecord.Rows block) {
-        return block.tableId() < SystemTables.FIRST_USER_ID;
     }
 }
