@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.workload.benchmark.CapacityCommand;
 import dev.tidemark.workload.benchmark.CompareCommand;
+import dev.tidemark.workload.benchmark.RunLoginsCommand;
 import dev.tidemark.workload.benchmark.RunMicroCommand;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.dispatch.RunDispatchCommand;
@@ -45,6 +46,7 @@ public final class WorkloadCommand {
                 RunFreightCommand.class,
                 RunHistoryCommand.class,
                 RunLargeCommand.class,
+                RunLoginsCommand.class,
                 RunMicroCommand.class,
                 CommandLine.HelpCommand.class
             })

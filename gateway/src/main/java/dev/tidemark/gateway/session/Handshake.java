@@ -86,7 +86,7 @@ final class Handshake {
                 new SessionSettings(collectDefaults(catalog, user, parameters), isPgBouncer(parameters));
         services.registry().admitSession(activity, new Login(userName, user.id(), catalog.version()));
         checkCredentialsUnchanged(activity.getLogin(), user);
-        reader.acceptLargeMessages();
+        reader.endLogin();
         writer.writeAuthentication(Authentication.OK, "");
         writer.writeBackendKeyData(activity.getProcessId(), activity.getSecretKey());
         return settings;
@@ -144,7 +144,8 @@ final class Handshake {
                         throw new SqlException(SqlState.PROTOCOL_VIOLATION, "repeated encryption request");
                     }
                     if (request == StartupPacket.EncryptionRequest.TLS && tlsContext != null) {
-                        reader.startTls(tlsContext);
+                        reader.startTls(tlsContext, activity.getCancellation(), activity::stopTimer);
+                        activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
                     } else {
                         writer.getOutput().writeBytes(new byte[] {'N'});
                         writer.getOutput().flush();

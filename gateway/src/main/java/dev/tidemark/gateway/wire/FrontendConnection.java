@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +45,8 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
 
     /** How long a closing connection waits for a client that does not read its last messages. */
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
+
+    private static final FastThreadLocal<LoginQueue> LOGIN_QUEUES = new FastThreadLocal<>();
 
     private final Channel channel;
     private final MemoryContext memory;
@@ -208,19 +210,40 @@ public final class FrontendConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Accepts an SSLRequest. Plaintext that is already queued would count as authenticated, so it ends the connection. */
-    CompletableFuture<?> startTls(SslContext context) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    if (queuedBytes.get() > 0) {
-                        chunks.clear();
-                        channel.close();
-                        return;
-                    }
-                    SSLEngine engine = context.newEngine(channel.alloc());
-                    channel.pipeline().addFirst(new SslHandler(engine, true));
-                    channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {'S'}));
-                },
-                channel.eventLoop());
+    LoginQueue.Gate startTls(SslContext context) {
+        LoginQueue.Gate gate = CompletableFuture.supplyAsync(() -> addTlsHandlers(context), channel.eventLoop())
+                .join();
+        if (gate == null) {
+            throw new ConnectionClosedException();
+        }
+        return gate;
+    }
+
+    private LoginQueue.@Nullable Gate addTlsHandlers(SslContext context) {
+        if (queuedBytes.get() > 0 || closed) {
+            chunks.clear();
+            channel.close();
+            return null;
+        }
+        SslHandler handler = new SslHandler(context.newEngine(channel.alloc()), true);
+        // The session's own timeout excludes the time in the queue.
+        handler.setHandshakeTimeoutMillis(0);
+        if (LOGIN_QUEUES.getIfExists() == null) {
+            LOGIN_QUEUES.set(new LoginQueue(channel.eventLoop()));
+        }
+        LoginQueue.Gate gate = LOGIN_QUEUES.get().createGate();
+        channel.pipeline().addFirst(gate, handler);
+        channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {'S'}));
+        return gate;
+    }
+
+    /** Lets all further input bypass the {@link LoginQueue}. */
+    void endLogin() {
+        channel.eventLoop().execute(() -> {
+            if (channel.pipeline().get(LoginQueue.Gate.class) instanceof LoginQueue.Gate gate) {
+                channel.pipeline().remove(gate);
+            }
+        });
     }
 
     public boolean isClosed() {

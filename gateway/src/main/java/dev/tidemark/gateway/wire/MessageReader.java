@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.wire;
 
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -22,6 +23,7 @@ public final class MessageReader {
     /** The unread bytes. It is normally a chunk as it arrived, and is copied only if a message spans chunks. */
     private ByteBuffer input = NO_INPUT;
 
+    private boolean isEncrypted;
     private int maxMessageBytes = MAX_STARTUP_BYTES;
     /** The memory that is reserved for the message that is arriving, and for the one that the session is handling. */
     private int reservedBytes;
@@ -35,8 +37,11 @@ public final class MessageReader {
         this.memory = memory;
     }
 
-    /** Lifts the size limit that applies before authentication. */
-    public void acceptLargeMessages() {
+    /** Lifts the limits on size and pace that apply before authentication. */
+    public void endLogin() {
+        if (isEncrypted) {
+            connection.endLogin();
+        }
         maxMessageBytes = Limits.MAX_MESSAGE_BYTES;
     }
 
@@ -50,13 +55,17 @@ public final class MessageReader {
         return decoder.decodeStartupPacket(sliceBody(Integer.BYTES, length));
     }
 
-    /** Answers an SSLRequest and encrypts all later traffic. */
-    public void startTls(SslContext context) {
+    /** Answers an SSLRequest and encrypts all later traffic. Returns when the handshake starts, and calls {@code onQueued} when only the gateway delays that. */
+    public void startTls(SslContext context, Cancellation cancellation, Runnable onQueued) {
         if (input.hasRemaining()) {
             throw new ConnectionClosedException(
                     SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
         }
-        connection.startTls(context).join();
+        LoginQueue.Gate gate = connection.startTls(context);
+        isEncrypted = true;
+        cancellation.await(gate.arrival);
+        onQueued.run();
+        cancellation.await(gate.firstStep);
     }
 
     /** Blocks for the next message. {@code interruptCheck} runs before each wait, and throws to end it. */

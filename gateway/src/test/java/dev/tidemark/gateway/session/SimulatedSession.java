@@ -80,7 +80,7 @@ public final class SimulatedSession {
         MemoryAccount memory = new MemoryAccount(services.admission());
         MessageReader reader = new MessageReader(connection, memory);
         MessageWriter writer = new MessageWriter(new OutputBuffer(connection));
-        reader.acceptLargeMessages();
+        reader.endLogin();
         try (WorkAccount work = new WorkAccount(
                         services.admission(),
                         activity::getCancellation,

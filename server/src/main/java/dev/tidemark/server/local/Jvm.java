@@ -18,6 +18,10 @@ public final class Jvm {
                 getExecutable(),
                 "@" + Path.of(getProperty("tidemark.home"), "config", "node.jvm.options"),
                 "@" + optionsFile));
+        String aotCache = System.getProperty("tidemark.aot.cache");
+        if (aotCache != null) {
+            command.add("-XX:AOTCache=" + aotCache);
+        }
         Splitter.on(CharMatcher.whitespace())
                 .omitEmptyStrings()
                 .split(System.getenv().getOrDefault("TIDEMARK_JAVA_OPTIONS", ""))

@@ -20,6 +20,7 @@ import org.postgresql.PGConnection;
 public final class ClientSession implements AutoCloseable {
     private static final int FETCH_SIZE = 50_000;
     private static final int CONNECT_TIMEOUT_SECONDS = 3;
+    private static final int LOGIN_TIMEOUT_SECONDS = 10;
 
     private final ClusterUrl url;
     private final Duration socketTimeout;
@@ -57,7 +58,7 @@ public final class ClientSession implements AutoCloseable {
         }
         for (int attempt = 1; connection == null; attempt++) {
             try {
-                connection = openConnection();
+                connection = openConnection(CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
             } catch (SQLException e) {
                 hostIndex++;
                 if (attempt >= url.jdbcUrls().size()) {
@@ -68,15 +69,21 @@ public final class ClientSession implements AutoCloseable {
         return connection;
     }
 
-    private Connection openConnection() throws SQLException {
+    /** Connects to one host, and waits up to {@code loginTimeout} for each of its responses. */
+    public void connectToNextHost(Duration loginTimeout) throws SQLException {
+        close();
+        connection = openConnection(loginTimeout.toSeconds(), loginTimeout.toSeconds());
+    }
+
+    private Connection openConnection(long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
         Properties properties = new Properties();
         properties.putAll(url.credentials());
         properties.setProperty("ApplicationName", "tidemark-workload");
         properties.setProperty("prepareThreshold", "2");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
-        properties.setProperty("connectTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
-        properties.setProperty("socketTimeout", String.valueOf(Math.min(socketTimeout.toSeconds(), 10)));
+        properties.setProperty("connectTimeout", String.valueOf(connectTimeoutSeconds));
+        properties.setProperty("socketTimeout", String.valueOf(loginTimeoutSeconds));
         Connection opened = DriverManager.getConnection(
                 url.jdbcUrls().get(hostIndex % url.jdbcUrls().size()), properties);
         try (Statement statement = opened.createStatement()) {
