@@ -61,6 +61,7 @@ public final class WorkloadCommand {
         return new CommandLine(new WorkloadCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpAutoWidth(true)
+                .setOverwrittenOptionsAllowed(true)
                 .setExecutionExceptionHandler((error, commandLine, _) -> reportFailure(error, commandLine.getErr()))
                 .execute(arguments);
     }

@@ -55,6 +55,15 @@ class WorkloadCommandTest {
     }
 
     @Test
+    void burstRaisesTheIngestRateAndVerifies() throws Exception {
+        assertThat(initFreight()).isZero();
+        FreightReport report = runFreight("--sweeps=0", "--ingest-rate=200", "--burst-rate=8000", "--burst-duration=1");
+        assertThat(report.violations()).isEmpty();
+        // The schedules have 2 batches and 40 on average, whatever the speed of the server.
+        assertThat(report.getLatency("burst", "ingest").count()).isBetween(15L, 80L);
+    }
+
+    @Test
     void reportsEachPlantedDefect() throws Exception {
         assertThat(initFreight()).isZero();
         executeSql("DROP TRIGGER events_by_depot_insert ON shipment_events");

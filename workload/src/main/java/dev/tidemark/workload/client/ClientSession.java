@@ -58,7 +58,8 @@ public final class ClientSession implements AutoCloseable {
         }
         for (int attempt = 1; connection == null; attempt++) {
             try {
-                connection = openConnection(CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
+                connection = openConnection(
+                        CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
             } catch (SQLException e) {
                 hostIndex++;
                 if (attempt >= url.jdbcUrls().size()) {

@@ -6,6 +6,8 @@ import java.util.Locale;
 enum Phase {
     WARMUP,
     STEADY,
+    /** Ingest runs at {@code --burst-rate}. */
+    BURST,
     /** Backdated holds are reloaded and the hold writers start. */
     BEFORE_SWEEP,
     /** From sending the DELETE to its acknowledgment. */

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.freight;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
@@ -82,7 +83,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             List<FreightReport.SweepResult> sweeps = new ArrayList<>();
             SplittableRandom seeds = new SplittableRandom(common.seed + ((long) share.index() << Integer.SIZE));
             OpenLoop load = new OpenLoop(recorder, violations);
-            long unsentCount;
+            long unsentCount = 0;
             CpuUsage cpuUsage;
             try (ExecutorService announcer = Executors.newSingleThreadExecutor();
                     ProgressReporter progress = new ProgressReporter(
@@ -97,6 +98,9 @@ public final class RunFreightCommand implements Callable<Integer> {
                             Duration.ofSeconds(options.warmupSeconds),
                             Duration.ofSeconds(options.durationSeconds),
                             action);
+                    if (options.burstRate > 0) {
+                        unsentCount += runBurst(sessions, seeds);
+                    }
                     for (int index = 0; runsSweeps && index < options.sweepCount; index++) {
                         sweeps.add(sweep.runSweep(holdWriters, options, recorder, seeds));
                     }
@@ -105,7 +109,7 @@ public final class RunFreightCommand implements Callable<Integer> {
                     }
                 } finally {
                     recorder.startPhase(Phase.DRAIN, System.nanoTime());
-                    unsentCount = load.stopSessions();
+                    unsentCount += load.stopSessions();
                 }
             }
             System.err.println("Verifying the final state");
@@ -131,6 +135,15 @@ public final class RunFreightCommand implements Callable<Integer> {
         }
     }
 
+    /** The phase includes the time that the burst's backlog takes. Returns the number of its batches that were not sent. */
+    private long runBurst(FreightSessions sessions, SplittableRandom seeds) throws SQLException {
+        OpenLoop burst = new OpenLoop(recorder, violations);
+        recorder.startPhase(Phase.BURST, System.nanoTime());
+        sessions.startBurst(burst, seeds);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(options.burstSeconds));
+        return burst.stopSessions();
+    }
+
     private void announcePhase(GeneratorGroup generators, Phase phase) {
         try {
             generators.announcePhase(phase);
@@ -139,10 +152,10 @@ public final class RunFreightCommand implements Callable<Integer> {
         }
     }
 
-    /** Every generator times its own steady phase. */
+    /** Every generator times its own steady phase and burst. */
     private void followSweeps(GeneratorGroup generators) throws SQLException {
         generators.followPhases(phase -> {
-            if (phase != Phase.STEADY) {
+            if (phase != Phase.STEADY && phase != Phase.BURST) {
                 recorder.startPhase(phase, System.nanoTime());
             }
         });

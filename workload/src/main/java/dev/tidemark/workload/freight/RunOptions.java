@@ -62,6 +62,14 @@ final class RunOptions {
     @Nullable
     Double ingestRate;
 
+    @Option(
+            names = "--burst-rate",
+            description = "Events per second in a burst after the steady phase (default: no burst).")
+    double burstRate;
+
+    @Option(names = "--burst-duration", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+    int burstSeconds = 60;
+
     @Option(names = "--ingest-batch", description = "Events per batch, a multiple of 100 (default: ${DEFAULT-VALUE}).")
     int ingestBatchSize = 200;
 
@@ -122,6 +130,10 @@ final class RunOptions {
         checkArgument(
                 getCorrectionRate() >= 0 && getPipelineRate() >= 0 && getIngestRate() >= 0 && readsPerCorrection >= 0,
                 "rates must not be negative");
+        checkArgument(
+                burstRate == 0 || (burstRate > getIngestRate() && burstSeconds > 0),
+                "--burst-rate must exceed the ingest rate of %s, and --burst-duration must be positive",
+                getIngestRate());
         checkArgument(getSessionCount() >= 4, "--sessions must be at least 4, but is %s", getSessionCount());
         checkArgument(getReadSessionCount() > 0, "--read-sessions must be positive, but is %s", getReadSessionCount());
         checkArgument(
@@ -152,9 +164,9 @@ final class RunOptions {
         return readSessionCount != null ? readSessionCount : Math.max(4, getSessionCount() / 5);
     }
 
-    /** Enough sessions to sustain the ingest rate at a batch latency of 160 ms, but no more than a fifth of all. */
-    int getIngestSessionCount() {
-        return Math.clamp(Math.round(getIngestRate() / ingestBatchSize * 0.16), 2, Math.max(2, getSessionCount() / 5));
+    /** Enough sessions to sustain {@code eventsPerSecond} at a batch latency of 160 ms, but no more than a fifth of all. */
+    int getIngestSessionCount(double eventsPerSecond) {
+        return Math.clamp(Math.round(eventsPerSecond / ingestBatchSize * 0.16), 2, Math.max(2, getSessionCount() / 5));
     }
 
     int getHoldWriterCount() {
