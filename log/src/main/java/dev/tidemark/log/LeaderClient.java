@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If the leader answers a probe through a follower but not one that is sent directly at the same time, calls go through that
  * follower, until a direct probe is answered again.
  */
-public final class LeaderClient {
+public final class LeaderClient implements QuorumReader.LeaderAccess {
     private static final long TICK_MILLIS = 10;
     private static final long SLOW_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_TIMEOUT_MILLIS = 250;
@@ -77,7 +77,7 @@ public final class LeaderClient {
     public LeaderClient(Transport transport, Supplier<List<NodeAddress>> replicas) {
         this.transport = transport;
         this.replicas = replicas;
-        quorumReader = new QuorumReader(transport, replicas, this);
+        quorumReader = new QuorumReader(transport, this, QuorumReader.Clock.SYSTEM);
     }
 
     /**
@@ -87,6 +87,7 @@ public final class LeaderClient {
      * is not on the leader must fail with {@link SqlState#CANNOT_CONNECT_NOW}, which is reported as not delivered. The
      * caller may retry at once: after a failure, discovery paces the attempts.
      */
+    @Override
     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         Call<Q, R> call = new Call<>(endpoint, request, timeoutMillis);
         NodeAddress target;
@@ -145,8 +146,14 @@ public final class LeaderClient {
     }
 
     /** Returns the believed leader, or null. */
+    @Override
     public @Nullable NodeAddress findLeader() {
         return leader;
+    }
+
+    /** Returns false while no leader is known. */
+    public boolean isLeaderOnThisHost() {
+        return leader instanceof NodeAddress address && address.sharesHost(transport.getLocalAddress());
     }
 
     private void scheduleTick() {

@@ -1,5 +1,7 @@
 package dev.tidemark.log;
 
+import java.util.ArrayList;
+
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.transport.NodeAddress;
@@ -31,10 +33,12 @@ public record Leadership(String groupId, long term, NodeAddress leader, List<Nod
      * @param reports by the replica that was asked. Those of the leader and of replicas that are no members are ignored.
      */
     public CompletableFuture<Boolean> awaitConfirmation(Map<NodeAddress, CompletableFuture<TermReport>> reports) {
-        List<CompletableFuture<TermReport>> followerReports = listFollowers().stream()
-                .map(reports::get)
-                .filter(Objects::nonNull)
-                .toList();
+        List<CompletableFuture<TermReport>> followerReports = new ArrayList<>(reports.size());
+        for (NodeAddress replica : replicas) {
+            if (!replica.equals(leader) && reports.get(replica) instanceof CompletableFuture<TermReport> report) {
+                followerReports.add(report);
+            }
+        }
         int quorum = getFollowerQuorum();
         if (quorum == 0 || followerReports.size() < quorum) {
             return CompletableFuture.completedFuture(quorum == 0);

@@ -1,5 +1,12 @@
 package dev.tidemark.log;
 
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +105,86 @@ class QuorumReaderTest {
         setReport(1, CURRENT);
         members = REPLICAS.subList(1, 4);
         assertConfirmedBy("leader");
+    }
+
+    @Test
+    void asksOneFollowerUntilItIsLateAndThenPrefersTheOther() {
+        List<NodeAddress> asked = new ArrayList<>();
+        Queue<Runnable> timeouts = new ArrayDeque<>();
+        long[] nowNanos = {0};
+        QuorumReader reader = new QuorumReader(
+                new ImmediateReports(asked),
+                new QuorumReader.LeaderAccess() {
+                    @Override
+                    public NodeAddress findLeader() {
+                        return REPLICAS.getFirst();
+                    }
+
+                    @Override
+                    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+                        return completedFuture(client.call(endpoint, request, timeoutMillis).join());
+                    }
+                },
+                new QuorumReader.Clock() {
+                    @Override
+                    public long getNanos() {
+                        return nowNanos[0];
+                    }
+
+                    @Override
+                    public <T> void completeOnTimeout(CompletableFuture<T> future, T value, long timeoutNanos) {
+                        timeouts.add(() -> future.complete(value));
+                    }
+                });
+        Supplier<CompletableFuture<String>> read = () -> {
+            asked.clear();
+            return reader.readState(READ, Empty.INSTANCE, 30_000);
+        };
+        List.of(1, 2).forEach(index -> setReport(index, CURRENT));
+        assertThat(read.get()).isCompletedWithValue("confirmed by the client");
+        assertThat(read.get()).isCompletedWithValue("confirmed by the client");
+        assertThat(asked).containsExactly(REPLICAS.get(1));
+
+        reports.remove(REPLICAS.get(1));
+        CompletableFuture<String> hedged = read.get();
+        assertThat(hedged).isNotDone();
+        timeouts.remove().run();
+        assertThat(hedged).isCompletedWithValue("confirmed by the client");
+        assertThat(read.get()).isCompletedWithValue("confirmed by the client");
+        assertThat(asked).containsExactly(REPLICAS.get(2));
+
+        setReport(1, CURRENT);
+        nowNanos[0] += TimeUnit.SECONDS.toNanos(1);
+        assertThat(read.get()).isDone();
+        assertThat(read.get()).isDone();
+        assertThat(asked).containsExactly(REPLICAS.get(1));
+    }
+
+    /** Answers with {@link #reports} on the calling thread, and records who was asked. */
+    private final class ImmediateReports implements Transport {
+        private final List<NodeAddress> asked;
+
+        ImmediateReports(List<NodeAddress> asked) {
+            this.asked = asked;
+        }
+
+        @Override
+        public NodeAddress getLocalAddress() {
+            return new NodeAddress("client", 2);
+        }
+
+        @Override
+        @SuppressWarnings("unchecked")
+        public <Q, R> CompletableFuture<R> call(
+                NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+            asked.add(target);
+            return reports.containsKey(target) ? completedFuture((R) reports.get(target)) : new CompletableFuture<>();
+        }
+
+        @Override
+        public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
+            throw new AssertionError("a reader serves no calls");
+        }
     }
 
     private void setReport(int replicaIndex, TermReport report) {

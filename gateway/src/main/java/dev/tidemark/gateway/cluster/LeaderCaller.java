@@ -22,6 +22,11 @@ public interface LeaderCaller {
         return call(endpoint, request, timeoutMillis);
     }
 
+    /** Returns whether the leader is known to run on this host. Only speed depends on it. */
+    default boolean isLeaderOnThisHost() {
+        return false;
+    }
+
     static LeaderCaller of(LeaderClient client) {
         return new LeaderCaller() {
             @Override
@@ -43,6 +48,11 @@ public interface LeaderCaller {
             @Override
             public <Q, R> CompletableFuture<R> readState(LeaderRead<Q, R> read, Q request, long timeoutMillis) {
                 return client.readState(read, request, timeoutMillis);
+            }
+
+            @Override
+            public boolean isLeaderOnThisHost() {
+                return client.isLeaderOnThisHost();
             }
         };
     }

@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.cluster;
 
+import dev.tidemark.transport.loop.CarrierLoop;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.SequencerProtocol;
@@ -15,23 +19,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest {@link ClusterSnapshot} that this gateway knows of. Commit responses advance it, and a refresh asks the log
- * leader. Refreshes that overlap share one call. Any thread may call any method.
+ * leader. Any thread may call any method.
+ *
+ * <p>Concurrent refreshes share a call. If the leader is on this host, those of each event loop do, so that a call and its
+ * response stay on that loop. Otherwise those of the whole gateway do, because the leader's packet rate limits a large cluster.
  */
 public final class SnapshotTracker implements AutoCloseable {
     private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
     private static final long POLL_INTERVAL_MILLIS = 50;
+    /** Further refreshes wait for a response, and so share larger calls when the leader is busy. See journal/read-timestamps.md. */
+    private static final int MAX_CALLS_PER_LOOP = Integer.getInteger("x.calls", 2);
 
     private final LeaderCaller leader;
     private final Platform platform;
-    private final AtomicReference<ClusterSnapshot> view = new AtomicReference<>(
-            new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL));
+    private final AtomicReference<View> view = new AtomicReference<>(
+            new View(new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL), -1));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
-    private boolean callInFlight;
-    /** Completed by the call after the one in flight, which may have started before its callers did. */
-    private @Nullable CompletableFuture<ClusterSnapshot> nextRefresh;
+    private final SharedCall<ClusterSnapshot> gatewayRefresh = new SharedCall<>(this::callLeader, Runnable::run, 1);
+    private final Map<CarrierLoop, SharedCall<ClusterSnapshot>> loopRefreshes = new ConcurrentHashMap<>();
 
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
@@ -44,7 +52,7 @@ public final class SnapshotTracker implements AutoCloseable {
     }
 
     public ClusterSnapshot getSnapshot() {
-        return Objects.requireNonNull(view.get());
+        return Objects.requireNonNull(view.get()).snapshot();
     }
 
     /** Returns a view that includes everything committed before the call. */
@@ -59,9 +67,9 @@ public final class SnapshotTracker implements AutoCloseable {
 
     /** Notes that {@code timestamp} is committed, and that the catalog had {@code catalogVersion} at it. */
     public void observeCommit(long timestamp, long catalogVersion) {
-        view.updateAndGet(known -> timestamp > known.timestamp()
-                        && catalogVersion == known.catalog().version()
-                ? known.withTimestamp(timestamp)
+        view.updateAndGet(known -> timestamp > known.snapshot().timestamp()
+                        && catalogVersion == known.snapshot().catalog().version()
+                ? new View(known.snapshot().withTimestamp(timestamp), known.responseTimestamp())
                 : known);
     }
 
@@ -70,42 +78,25 @@ public final class SnapshotTracker implements AutoCloseable {
         poller.shutdownNow();
     }
 
-    private CompletableFuture<ClusterSnapshot> startRefresh() {
-        CompletableFuture<ClusterSnapshot> refresh;
-        synchronized (this) {
-            if (callInFlight) {
-                nextRefresh = nextRefresh == null ? new CompletableFuture<>() : nextRefresh;
-                return nextRefresh;
-            }
-            callInFlight = true;
-            refresh = new CompletableFuture<>();
+    CompletableFuture<ClusterSnapshot> startRefresh() {
+        CarrierLoop loop = leader.isLeaderOnThisHost() ? CarrierLoop.findCurrent() : null;
+        if (loop == null) {
+            return gatewayRefresh.joinNextCall();
         }
-        callLeader(refresh);
-        return refresh;
+        SharedCall<ClusterSnapshot> refresh = loopRefreshes.get(loop);
+        if (refresh == null) {
+            refresh = loopRefreshes.computeIfAbsent(
+                    loop, _ -> new SharedCall<>(this::callLeader, loop::runAfterTurn, MAX_CALLS_PER_LOOP));
+        }
+        return refresh.joinNextCall();
     }
 
-    private void callLeader(CompletableFuture<ClusterSnapshot> refresh) {
+    private CompletableFuture<ClusterSnapshot> callLeader() {
         ClusterSnapshot known = getSnapshot();
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version());
-        leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
-                .whenComplete((response, failure) -> {
-                    ClusterSnapshot latest = failure == null ? installSnapshot(known, response) : known;
-                    CompletableFuture<ClusterSnapshot> next;
-                    synchronized (this) {
-                        next = nextRefresh;
-                        nextRefresh = null;
-                        callInFlight = next != null;
-                    }
-                    if (next != null) {
-                        callLeader(next);
-                    }
-                    if (failure == null) {
-                        refresh.complete(latest);
-                    } else {
-                        refresh.completeExceptionally(failure);
-                    }
-                });
+        return leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
+                .thenApply(response -> installSnapshot(known, response));
     }
 
     private ClusterSnapshot installSnapshot(ClusterSnapshot known, SequencerProtocol.StateResponse response) {
@@ -114,9 +105,20 @@ public final class SnapshotTracker implements AutoCloseable {
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),
                 Objects.requireNonNullElse(response.topology(), known.topology()),
                 response.outcomeHorizon());
-        // A later timestamp was observed under the known catalog, so the catalog has not changed in between.
-        view.updateAndGet(current ->
-                current.timestamp() > received.timestamp() ? received.withTimestamp(current.timestamp()) : received);
+        view.updateAndGet(current -> current.mergeResponse(received));
         return received;
+    }
+
+    /** {@code snapshot} is the newest response, from {@code responseTimestamp}, with the timestamp of any later commit. */
+    private record View(ClusterSnapshot snapshot, long responseTimestamp) {
+        /** Responses can arrive in any order. */
+        View mergeResponse(ClusterSnapshot received) {
+            if (received.timestamp() <= responseTimestamp) {
+                return this;
+            }
+            // A later timestamp was observed under the known catalog, so the catalog has not changed in between.
+            return new View(
+                    received.withTimestamp(Math.max(received.timestamp(), snapshot.timestamp())), received.timestamp());
+        }
     }
 }

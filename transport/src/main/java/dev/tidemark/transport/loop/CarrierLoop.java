@@ -1,5 +1,7 @@
 package dev.tidemark.transport.loop;
 
+import java.util.concurrent.CompletableFuture;
+
 import dev.tidemark.core.FailStop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -43,12 +45,33 @@ public final class CarrierLoop extends ManualIoEventLoop {
     /** As {@link LockSupport#parkNanos}, but on a loop the timeout wakes no timer thread. */
     public static void parkNanos(long timeoutNanos) {
         CarrierLoop loop = findCurrent();
-        Future<?> timeout = loop == null ? null : loop.scheduleUnpark(Thread.currentThread(), timeoutNanos);
+        Thread thread = Thread.currentThread();
+        Future<?> timeout = loop == null ? null : loop.scheduleTimeout(() -> LockSupport.unpark(thread), timeoutNanos);
         if (timeout == null) {
             LockSupport.parkNanos(timeoutNanos);
         } else {
             LockSupport.park();
             timeout.cancel(false);
+        }
+    }
+
+    /** As {@link CompletableFuture#completeOnTimeout}, but on a loop the timeout wakes no timer thread. */
+    public static <T> void completeOnTimeout(CompletableFuture<T> future, T value, long timeoutNanos) {
+        CarrierLoop loop = findCurrent();
+        Future<?> timeout = loop == null ? null : loop.scheduleTimeout(() -> future.complete(value), timeoutNanos);
+        if (timeout == null) {
+            future.completeOnTimeout(value, timeoutNanos, TimeUnit.NANOSECONDS);
+        } else {
+            future.whenComplete((_, _) -> timeout.cancel(false));
+        }
+    }
+
+    /** Runs {@code task} on the loop, after the threads that are runnable now. Once the loop has stopped, the caller runs it. */
+    public void runAfterTurn(Runnable task) {
+        try {
+            execute(task);
+        } catch (RejectedExecutionException stopped) {
+            task.run();
         }
     }
 
@@ -74,15 +97,15 @@ public final class CarrierLoop extends ManualIoEventLoop {
         };
     }
 
-    private @Nullable Future<?> scheduleUnpark(Thread thread, long delayNanos) {
+    private @Nullable Future<?> scheduleTimeout(Runnable action, long delayNanos) {
         if (isShuttingDown()) {
             return null;
         }
         try {
-            // A loop that stops cancels its timers, which must unpark the thread as well.
+            // A loop that stops cancels its timers, whose actions must run as well.
             return schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS).addListener(timer -> {
                 if (timer.isSuccess() || isShuttingDown()) {
-                    LockSupport.unpark(thread);
+                    action.run();
                 }
             });
         } catch (RejectedExecutionException stopped) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the real rejoin gate and membership rule over a model of Raft. {@link SimulatedLog} checks the invariants. */
+/** Runs the real rejoin gate, membership rule and quorum reader over a model of Raft. {@link SimulatedLog} checks the invariants. */
 class LogSimulationTest {
     private static final int FAULT_COUNT = 25;
     private static final int SCENARIO_SEED_COUNT = 20;
@@ -30,6 +30,7 @@ class LogSimulationTest {
         Set<String> eventNames = ConcurrentHashMap.newKeySet();
         runSeeds(Long.getLong("simulation.seeds", 1000), seed -> {
             SimulatedLog cluster = new SimulatedLog(seed, seed % 2 == 0 ? 3 : 5);
+            new ModelReader(cluster, seed).startReads();
             RandomFaults faults = new RandomFaults(cluster);
             faults.injectFaults(FAULT_COUNT);
             faults.healFaults();
@@ -45,7 +46,9 @@ class LogSimulationTest {
                             "addition",
                             "bad disk",
                             "barrier",
-                            "fence",
+                            "confirmed read",
+"read of a deposed leader",
+"fence",
                             "forgotten promise",
                             "removal of a drained member",
                             "removal of a silent member",

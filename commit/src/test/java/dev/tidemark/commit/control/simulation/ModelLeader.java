@@ -26,17 +26,18 @@ final class ModelLeader {
     private static final long LIVENESS_MILLIS = 2000;
     private static final int MAX_REQUEST_ENTRY_COUNT = 16;
 
+    final long term;
+    int commitIndex;
+
     private final ModelRaft raft;
     private final SimulatedLog cluster;
     private final SimulatedNetwork network;
     private final ModelDisk disk;
     private final NodeAddress address;
-    private final long term;
     private final long startMillis;
     private final int firstIndex;
     private final Map<NodeAddress, Peer> peers = new HashMap<>();
     private final TreeMap<Integer, CompletableFuture<VoteRestriction>> barriersByIndex = new TreeMap<>();
-    private int commitIndex;
     /** The membership entry that is not committed yet, or 0. */
     private int changeIndex;
     /** The membership whose new replicas are catching up, or none. */

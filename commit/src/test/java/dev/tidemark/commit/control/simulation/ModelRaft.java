@@ -26,6 +26,9 @@ final class ModelRaft {
 
     @Nullable
     ModelLeader leader;
+    /** It outlasts {@link #leader}. */
+    @Nullable
+    ModelLeader lastLeader;
 
     private final SimulatedLog cluster;
     private final ModelDisk disk;
@@ -200,6 +203,7 @@ final class ModelRaft {
             cluster.checkElection(this, voters);
             stepDown();
             leader = new ModelLeader(this);
+            lastLeader = leader;
         }
     }
 
