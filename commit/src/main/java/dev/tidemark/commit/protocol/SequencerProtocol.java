@@ -35,15 +35,15 @@ public final class SequencerProtocol {
     /** {@code firstTerm} is that of the first leader that the gateway has used. */
     public record GatewayRequest(long firstTerm, SequencerRequest request) {}
 
-    /** The versions that the caller has. */
-    public record StateRequest(long catalogVersion, long topologyVersion) {}
+    /** The versions that the caller has, and the writes that it wants to know of. */
+    public record StateRequest(long catalogVersion, long topologyVersion, RecentWrites.@Nullable Request writes) {}
 
     /** The state at {@code timestamp}. The catalog and the topology are absent if the caller has them. */
     public record StateResponse(
             long timestamp,
             @Nullable Catalog catalog,
             @Nullable Topology topology,
-            OutcomeHorizon outcomeHorizon) {}
+            OutcomeHorizon outcomeHorizon, @Nullable RecentWrites writes) {}
 
     /** The most contended keys, in descending order of conflicts. */
     public record ContendedKeys(List<ContendedKey> keys) {}

@@ -38,6 +38,7 @@ public final class WorkerProtocol {
      * @param withTimestamps whether changes are returned per transaction, with their timestamps
      * @param columnCount the width to which rows are padded or cut, that of the reader's catalog; 0 for any
      * @param write what to evaluate on the rows at {@code timestamp}, for {@link Rows#changes}.
+     * @param maxLagMicros a worker that has not applied {@code timestamp} may read up to this much earlier, instead of waiting
      */
     public record ReadRequest(
             ReadSpec spec,
@@ -46,7 +47,8 @@ public final class WorkerProtocol {
             long timestamp,
             boolean withTimestamps,
             int columnCount,
-            @Nullable RowLocalWrite write) {
+            @Nullable RowLocalWrite write,
+ long maxLagMicros) {
         public ReadRequest(
                 ReadSpec spec,
                 List<PartitionCursor> partitions,
@@ -55,6 +57,22 @@ public final class WorkerProtocol {
                 boolean withTimestamps,
                 int columnCount) {
             this(spec, partitions, afterTimestamp, timestamp, withTimestamps, columnCount, null);
+        }
+
+        public ReadRequest(
+                ReadSpec spec,
+                List<PartitionCursor> partitions,
+                @Nullable Long afterTimestamp,
+                long timestamp,
+                boolean withTimestamps,
+                int columnCount,
+                @Nullable RowLocalWrite write) {
+            this(spec, partitions, afterTimestamp, timestamp, withTimestamps, columnCount, write, 0);
+        }
+
+        /** Returns the request that reads exactly {@code lagMicros} earlier. */
+        public ReadRequest withLag(long lagMicros) {
+            return new ReadRequest(spec, partitions, afterTimestamp, timestamp - lagMicros, withTimestamps, columnCount, write, 0);
         }
     }
 
@@ -96,6 +114,7 @@ public final class WorkerProtocol {
      * @param timestamps the timestamp of each update if requested, else empty
      * @param unfinished the partitions that have further pages
      * @param changes the result of {@link ReadRequest#write} for the rows of the page that are not in {@code updates}
+     * @param lagMicros how much earlier than its timestamp the request was read
      */
     @Tag(0x8C6A33E8)
     public record Rows(
@@ -103,16 +122,20 @@ public final class WorkerProtocol {
             List<Long> timestamps,
             List<PartitionCursor> unfinished,
             long scannedRowCount,
-            @Nullable EncodedChanges changes)
+            @Nullable EncodedChanges changes, long lagMicros)
             implements ReadResponse {
         public Rows(
                 List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount) {
-            this(updates, timestamps, unfinished, scannedRowCount, null);
+            this(updates, timestamps, unfinished, scannedRowCount, null, 0);
         }
 
         /** Returns this page with changes in place of the rows that were evaluated. */
         public Rows withChanges(ChunkEncoder.EncodedPage page) {
-            return new Rows(page.remaining(), List.of(), unfinished, scannedRowCount, page.changes());
+            return new Rows(page.remaining(), List.of(), unfinished, scannedRowCount, page.changes(), lagMicros);
+        }
+
+        public Rows withLag(long newLagMicros) {
+            return new Rows(updates, timestamps, unfinished, scannedRowCount, changes, newLagMicros);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.protocol.RecentWrites;
+
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
@@ -18,6 +20,7 @@ public final class Batch {
     private final SectionWriter sectionWriter;
     private final List<Reply> replies;
     private @Nullable LogEntry entry;
+    private List<RecentWrites.TableWrite> writes = List.of();
 
     /** A response and its recipient. */
     record Reply(CompletableFuture<SequencerResponse> recipient, SequencerResponse response) {}
@@ -41,10 +44,16 @@ public final class Batch {
         if (entry == null) {
             parts.forEach(part -> part.writeRecords(sectionWriter));
             parts.clear();
+            writes = sectionWriter.takeWrites(header.lastTimestamp());
             entry = new LogEntry(
                     header.previousTimestamp(), header.lastTimestamp(), header.control(), sectionWriter.takeSections());
         }
         return entry;
+    }
+
+    /** Returns the keys that the entry changes, apart from outcomes and stages. It must have been assembled. */
+    List<RecentWrites.TableWrite> getWrites() {
+        return writes;
     }
 
     long estimateBytes() {

@@ -27,12 +27,13 @@ final class EntryAppender implements AutoCloseable {
         executor = Executors.newSingleThreadExecutor(threadFactory);
     }
 
-    CompletableFuture<AppendResult> appendBatch(ReplicatedLog log, long term, Batch batch) {
+    CompletableFuture<AppendResult> appendBatch(ReplicatedLog log, long term, Batch batch, WriteRing ring) {
         if (queuedCount.get() == 0 && batch.estimateBytes() <= MAX_INLINE_BYTES) {
+            ring.addBatch(batch);
             return log.compareAndAppend(term, batch.assembleEntry());
         }
         queuedCount.incrementAndGet();
-        return CompletableFuture.supplyAsync(() -> appendQueuedBatch(log, term, batch), executor)
+        return CompletableFuture.supplyAsync(() -> appendQueuedBatch(log, term, batch, ring), executor)
                 .thenCompose(Function.identity());
     }
 
@@ -41,8 +42,9 @@ final class EntryAppender implements AutoCloseable {
         executor.close();
     }
 
-    private CompletableFuture<AppendResult> appendQueuedBatch(ReplicatedLog log, long term, Batch batch) {
+    private CompletableFuture<AppendResult> appendQueuedBatch(ReplicatedLog log, long term, Batch batch, WriteRing ring) {
         try {
+            ring.addBatch(batch);
             return log.compareAndAppend(term, batch.assembleEntry());
         } catch (RuntimeException | Error e) {
             FailStop.halt("cannot assemble a log entry", e);

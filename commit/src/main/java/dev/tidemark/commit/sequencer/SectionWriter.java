@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.protocol.RecentWrites;
+
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.EncodedChange;
@@ -21,6 +23,7 @@ final class SectionWriter {
     private static final int NO_TABLE = Integer.MAX_VALUE;
 
     private final ChangeMerger merger = new ChangeMerger();
+    private final WrittenKeys writtenKeys = new WrittenKeys();
     private final ByteWriter header = new ByteWriter(32);
     private final List<ByteWriter> sections = new ArrayList<>();
 
@@ -69,6 +72,11 @@ final class SectionWriter {
         return entrySections;
     }
 
+    /** Returns the keys of the effects since the previous call, for the entry that ends at {@code timestamp}. */
+    List<RecentWrites.TableWrite> takeWrites(long timestamp) {
+        return writtenKeys.takeWrites(timestamp);
+    }
+
     /** Adds the changes of {@code tableId}, and returns the next higher id of a table in {@code changes}, or {@link #NO_TABLE}. */
     private int addTableChanges(long timestamp, int tableId, ChangeCursor changes, int partitionCount) {
         prepareHeader(tableId, timestamp);
@@ -89,6 +97,7 @@ final class SectionWriter {
                     changeCounts[partition] = 0;
                 }
                 changes.copyChange(section);
+                writtenKeys.addKey(tableId, changes.getKeyHash());
             }
         }
         return nextTableId;

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.protocol.RecentWrites;
+
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.disk.DiskLimits;
@@ -68,7 +70,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
 
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
-    private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed) {}
+    private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed, WriteRing writes) {}
 
     public SequencerService(long maxTailBytes, Transport transport, MeterRegistry registry) {
         this.maxTailBytes = maxTailBytes;
@@ -212,11 +214,15 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
 
     private SequencerProtocol.StateResponse readState(SequencerProtocol.StateRequest request) {
         ClusterState current = getState();
+        // In another term, an entry of another leader could end at the same timestamp as one that never committed.
+        RecentWrites writes = request.writes() != null && epoch instanceof Epoch leading && leading.term() == leadingTerm
+                ? leading.writes().listWrites(request.writes(), current.lastTimestamp())
+                : null;
         return new SequencerProtocol.StateResponse(
                 current.lastTimestamp(),
                 current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
                 current.topology().version() == request.topologyVersion() ? null : current.topology(),
-                current.getOutcomeHorizon());
+                current.getOutcomeHorizon(), writes);
     }
 
     private void run() {
@@ -242,7 +248,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** Runs one sequencer and returns the last timestamp that it took. */
     private long runEpoch(long term, long usedTimestamp) {
         Sequencer sequencer = applied.createSequencer(usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
-        Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean());
+        Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean(), new WriteRing());
         epoch = current;
         long topologyVersion = -1;
         while (leadingTerm == term && !current.failed().get()) {
@@ -288,7 +294,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         long sizeBytes = batch.estimateBytes();
         long startNanos = System.nanoTime();
         current.window().recordAppend(sizeBytes, startNanos);
-        appender.appendBatch(Objects.requireNonNull(log), current.term(), batch).whenComplete((result, failure) -> {
+        appender.appendBatch(Objects.requireNonNull(log), current.term(), batch, current.writes()).whenComplete((result, failure) -> {
             AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
             if (!(outcome instanceof AppendResult.Committed)) {
                 current.failed().set(true);

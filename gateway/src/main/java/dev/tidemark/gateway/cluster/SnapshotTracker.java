@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.cluster;
 
+import dev.tidemark.commit.protocol.RecentWrites;
+
 import dev.tidemark.transport.loop.CarrierLoop;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
@@ -29,11 +31,14 @@ public final class SnapshotTracker implements AutoCloseable {
 
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
     private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private static final long WATCH_TIMEOUT_MILLIS = 500;
     /** Further refreshes wait for a response, and so share larger calls when the leader is busy. See journal/read-timestamps.md. */
     private static final int MAX_CALLS_PER_LOOP = Integer.getInteger("x.calls", 2);
 
     private final LeaderCaller leader;
     private final Platform platform;
+    private final WriteTracker writes = new WriteTracker();
     private final AtomicReference<View> view = new AtomicReference<>(
             new View(new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL), -1));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
@@ -49,6 +54,11 @@ public final class SnapshotTracker implements AutoCloseable {
     /** Starts to refresh the view in the background. */
     public void startPolling() {
         poller.scheduleWithFixedDelay(this::startRefresh, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        poller.scheduleWithFixedDelay(writes::expireTables, 0, WATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public WriteTracker getWrites() {
+        return writes;
     }
 
     public ClusterSnapshot getSnapshot() {
@@ -92,11 +102,18 @@ public final class SnapshotTracker implements AutoCloseable {
     }
 
     private CompletableFuture<ClusterSnapshot> callLeader() {
-        ClusterSnapshot known = getSnapshot();
+        View current = Objects.requireNonNull(view.get());
+        ClusterSnapshot known = current.snapshot();
+        RecentWrites.Request writeRequest = writes.createRequest(current.responseTimestamp());
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
-                known.catalog().version(), known.topology().version());
+                known.catalog().version(), known.topology().version(), writeRequest);
         return leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
-                .thenApply(response -> installSnapshot(known, response));
+                .thenApply(response -> {
+                    if (writeRequest != null && response.writes() != null) {
+                        writes.applyWrites(writeRequest, response.writes(), response.timestamp());
+                    }
+                    return installSnapshot(known, response);
+                });
     }
 
     private ClusterSnapshot installSnapshot(ClusterSnapshot known, SequencerProtocol.StateResponse response) {

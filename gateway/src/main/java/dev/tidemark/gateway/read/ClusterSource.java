@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.dataflow.source.Cursors;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.tidemark.gateway.cluster.WriteTracker;
+
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.Topology;
@@ -54,21 +58,28 @@ public final class ClusterSource implements DataSource {
     private static final Endpoint<WorkerProtocol.ReadRequest, WorkerProtocol.ReadResponse> BULK_READ =
             WorkerProtocol.READ.withLane(Lane.BULK);
 
+    private static final Supplier<@Nullable RowLocalWrite> NO_WRITE = () -> null;
+
     private final Transport transport;
     private final WorkerCall.Context context;
 
+    private final WriteTracker writes;
     private final ResultCache results;
     private final SharedCopies copies;
     private final Supplier<Catalog> catalog;
     private final AtomicLong scannedRowCount;
     private final AtomicLong changeCount;
+    private final AtomicReference<@Nullable SpeculativeRead> speculativeRead = new AtomicReference<>();
+    private volatile boolean servesQueries;
 
     ClusterSource(
             Transport transport,
             WorkerCall.Context context,
+            WriteTracker writes,
             ResultCache results,
             SharedCopies copies,
             Supplier<Catalog> catalog) {
+        this.writes = writes;
         this.results = results;
         this.copies = copies;
 
@@ -81,6 +92,8 @@ public final class ClusterSource implements DataSource {
 
     /** Creates a source that adds its work to the counts of {@code original}. */
     private ClusterSource(ClusterSource original, Catalog fixedCatalog) {
+        writes = original.writes;
+        servesQueries = original.servesQueries;
         results = original.results;
         copies = original.copies;
         transport = original.transport;
@@ -97,7 +110,7 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), results, copies, catalog);
+        return new ClusterSource(transport, context.withMemory(memory), writes, results, copies, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -106,8 +119,44 @@ public final class ClusterSource implements DataSource {
         List<Long> getTimestamps();
     }
 
+    /** Makes the gateway follow the writes to the tables that this source reads. That does not pay for those that are only written. */
+    public void watchTables() {
+        servesQueries = true;
+    }
+
+    /**
+     * Starts {@code spec} before the timestamp of its query is known, if it looks up one primary key on another node.
+     *
+     * @param knownTimestamp has committed, and the catalog of this source is the one at it
+     */
+    public void startSpeculativeRead(ReadSpec spec, long knownTimestamp) {
+        TableDefinition table = catalog.get().getTable(spec.tableId());
+        Set<Bytes> keys = findPrimaryKeys(spec, table);
+        if (keys == null || keys.size() != 1 || !isWatchable(table)) {
+            return;
+        }
+        Topology topology = context.topology().get();
+        int partition = Topology.getPartition(keys.iterator().next(), topology.getPartitionCount());
+        if (!context.chooser().hasLocalReplica(topology, partition)) {
+            speculativeRead.set(new SpeculativeRead(
+                    spec, keys, knownTimestamp, startRead(spec, null, knownTimestamp, false, NO_WRITE, null)));
+        }
+    }
+
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
+        if (speculativeRead.get() instanceof SpeculativeRead started
+                && started.spec().equals(spec)
+                && speculativeRead.compareAndSet(started, null)) {
+            return Cursors.defer(Cursors.EMPTY, () -> {
+                WorkerProtocol.Rows rows = started.awaitValidRows(writes, timestamp);
+                if (rows == null) {
+                    return read(spec, timestamp);
+                }
+                scannedRowCount.addAndGet(rows.scannedRowCount());
+                return Cursors.withCloseAction(UpdateCursor.of(rows.updates()), started.call()::close);
+            });
+        }
         return readCached(spec, timestamp, getRequestCost(), wider -> openCursor(wider, null, timestamp, false));
     }
 
@@ -189,7 +238,7 @@ public final class ClusterSource implements DataSource {
 
     /** Returns the part of {@link #readChanges} that is in the partitions that {@code isIncluded} accepts. */
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp, IntPredicate isIncluded) {
-        return new Cursor(startRead(spec, afterTimestamp, timestamp, false, () -> null, isIncluded), true);
+        return new Cursor(startRead(spec, afterTimestamp, timestamp, false, NO_WRITE, isIncluded), true);
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
@@ -233,7 +282,7 @@ public final class ClusterSource implements DataSource {
     private HistoryCursor openCursor(
             ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
         return new Cursor(
-                startRead(spec, afterTimestamp, timestamp, withTimestamps, () -> null, null), afterTimestamp != null);
+                startRead(spec, afterTimestamp, timestamp, withTimestamps, NO_WRITE, null), afterTimestamp != null);
     }
 
     private WorkerCall startRead(
@@ -245,7 +294,7 @@ public final class ClusterSource implements DataSource {
             @Nullable IntPredicate isIncluded) {
         TableDefinition table = catalog.get().getTable(spec.tableId());
         int partitionCount = context.topology().get().getPartitionCount();
-        Set<Bytes> primaryKeys = spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
+        Set<Bytes> primaryKeys = findPrimaryKeys(spec, table);
         Map<Integer, List<Bytes>> keysByPartition =
                 primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
         Collection<Integer> partitions = keysByPartition != null
@@ -254,7 +303,11 @@ public final class ClusterSource implements DataSource {
         if (isIncluded != null) {
             partitions = partitions.stream().filter(isIncluded::test).toList();
         }
-        return new WorkerCall(context, partitions, isBulk(spec, afterTimestamp), (worker, cursors, isBulk) -> {
+        boolean startsAsBulk = isBulk(spec, afterTimestamp);
+        long maxLagMicros = afterTimestamp == null && write.equals(NO_WRITE) && !startsAsBulk
+                ? computeMaxLagMicros(table, primaryKeys, timestamp)
+                : 0;
+        return new WorkerCall(context, partitions, startsAsBulk, (worker, cursors, isBulk) -> {
             ReadSpec workerSpec = keysByPartition == null || cursors.size() == keysByPartition.size()
                     ? spec
                     : spec.withCondition(
@@ -266,10 +319,32 @@ public final class ClusterSource implements DataSource {
                     timestamp,
                     withTimestamps,
                     table.columns().size(),
-                    write.get());
+                    write.get(),
+                    // A later page continues in an index, which may not be readable at an earlier timestamp.
+                    isBulk ? 0 : maxLagMicros);
             return transport.call(
                     worker, isBulk ? BULK_READ : WorkerProtocol.READ, request, WorkerProtocol.READ_TIMEOUT_MILLIS);
         });
+    }
+
+    /** Returns for how long before {@code timestamp} the rows have not changed. A reader of one replica waits for that replica. */
+    private long computeMaxLagMicros(TableDefinition table, @Nullable Set<Bytes> primaryKeys, long timestamp) {
+        if (context.replicaIndex() != null || !isWatchable(table)) {
+            return 0;
+        }
+        if (servesQueries) {
+            writes.watchTable(table.id(), primaryKeys != null);
+        }
+        return timestamp - writes.findUnchangedSince(table.id(), primaryKeys, timestamp);
+    }
+
+    /** The rows of other tables, such as outcomes, also change in ways that {@link WriteTracker} does not see. */
+    private static boolean isWatchable(TableDefinition table) {
+        return table.kind() == TableKind.BASE || table.kind() == TableKind.UNIQUE_KEYS || table.kind() == TableKind.ACCUMULATION;
+    }
+
+    private static @Nullable Set<Bytes> findPrimaryKeys(ReadSpec spec, TableDefinition table) {
+        return spec.reduction() == null ? Updates.findPrimaryKeys(spec, table) : null;
     }
 
     /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */

@@ -79,6 +79,10 @@ public final class ReplicaChooser {
         return bestNodeId;
     }
 
+    boolean hasLocalReplica(Topology topology, int partition) {
+        return topology.replicas().get(partition).contains(localNodeId);
+    }
+
     /** Avoids {@code nodeId} until it answers in time, because it failed or was slower than another replica. */
     void markSuspect(int nodeId) {
         nextProbeNanos.putIfAbsent(nodeId, platform.getNanos() + PROBE_INTERVAL_NANOS);

@@ -25,6 +25,7 @@ public record WorkerClient(ClusterClient cluster, Transport transport, ReplicaCh
                         cancellation,
                         replicaIndex,
                         memory),
+                cluster.snapshots().getWrites(),
                 caches.results(),
                 caches.copies(),
                 catalog);

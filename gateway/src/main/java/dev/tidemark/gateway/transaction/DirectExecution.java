@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.gateway.cluster.ClusterSnapshot;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.core.SqlException;
+
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.Cancellation;
@@ -42,8 +46,12 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
     }
 
     private UpdateCursor openQuery(Statement statement) {
-        Catalog knownCatalog = state.getLatestSnapshot().catalog();
+        ClusterSnapshot known = state.getLatestSnapshot();
+        Catalog knownCatalog = known.catalog();
         ExecutablePlan knownPlan = statement.planner().apply(knownCatalog);
+        if (knownPlan.readsTables() && knownPlan.isPointAccess()) {
+            startSpeculativeRead(knownPlan, statement, known);
+        }
         Catalog catalog = knownPlan.readsTables() ? state.takeSnapshot().catalog() : knownCatalog;
         ExecutablePlan plan =
                 catalog == knownCatalog ? knownPlan : statement.planner().apply(catalog);
@@ -65,6 +73,26 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
                                 getReadTimestamp(),
                                 state.getCancellation(),
                                 opener);
+    }
+
+    /** Overlaps the query's first call to a worker with the call for its timestamp. */
+    private void startSpeculativeRead(ExecutablePlan plan, Statement statement, ClusterSnapshot known) {
+        TransactionOptions options = state.getOptions();
+        if (options.asOfTimestamp() != null || options.replicaIndex() != null || !plan.isDeterministic()) {
+            return;
+        }
+        List<ReadSpec> reads;
+        try {
+            reads = plan.getDataflow().getInitialReads(statement.context());
+        } catch (SqlException _) {
+            // The evaluation reports the error, if it reaches that read.
+            return;
+        }
+        if (!reads.isEmpty()) {
+            state.setCatalog(known.catalog());
+            state.getSource().watchTables();
+            state.getSource().startSpeculativeRead(reads.getFirst(), known.timestamp());
+        }
     }
 
     @Override

@@ -100,6 +100,7 @@ public final class TransactionState implements AutoCloseable {
         if (snapshot != null) {
             return getLatestSnapshot().withTimestamp(snapshot.getTimestamp());
         }
+        source.watchTables();
         ClusterSnapshot latest = refreshSnapshot();
         long timestamp = Objects.requireNonNullElse(options.asOfTimestamp(), latest.timestamp());
         if (timestamp > latest.timestamp()) {

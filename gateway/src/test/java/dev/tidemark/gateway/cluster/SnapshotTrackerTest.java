@@ -112,7 +112,7 @@ class SnapshotTrackerTest {
                         state.timestamp(),
                         state.catalog().version() == known.catalogVersion() ? null : state.catalog(),
                         state.topology().version() == known.topologyVersion() ? null : state.topology(),
-                        state.outcomeHorizon());
+                        state.outcomeHorizon(), null);
                 events.add(() -> result.complete((R) response));
             });
             return result;

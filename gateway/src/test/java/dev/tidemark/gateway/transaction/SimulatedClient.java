@@ -203,7 +203,10 @@ final class SimulatedClient {
 
     /** Runs {@code query} by itself, sometimes AS OF the previous one, and returns null, as a transaction does that ends without an error. */
     SqlError runQuery(Operation query) {
-        Long asOfTimestamp = platform.drawChance(0.2) ? lastQueryTimestamp : null;
+        return runQuery(query, platform.drawChance(0.2) ? lastQueryTimestamp : null);
+    }
+
+    SqlError runQuery(Operation query, Long asOfTimestamp) {
         long startTimestamp = asOfTimestamp == null ? history.getLatestTimestamp() : asOfTimestamp;
         TransactionOptions options = new TransactionOptions(asOfTimestamp, null, 0, OPTIONS.systemRelations());
         try (ClusterExecution transaction = coordinator.beginDirectExecution(options)) {

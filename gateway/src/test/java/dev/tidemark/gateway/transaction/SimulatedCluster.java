@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.sequencer.WriteRing;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ChunkEncoder;
@@ -52,6 +54,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private static final int PARTITION_COUNT = 3;
     private static final long NETWORK_DELAY_NANOS = 300_000;
     private static final long REPLICATION_DELAY_NANOS = 1_500_000;
+    private static final int WRITE_RING_CAPACITY = 16;
     private static final long TICK_NANOS = 2_000_000;
 
     private final SimulatedPlatform platform;
@@ -61,6 +64,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
     private AppliedState applied;
     private Sequencer sequencer;
+    private WriteRing writes = new WriteRing(WRITE_RING_CAPACITY);
     private final SimulatedSequences sequences;
     private ReservationInvariant reservationInvariant;
     private double faultProbability;
@@ -76,6 +80,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private int encodedPageCount;
     private int outcomeReadCount;
     private int refillCount;
+    private int readCount;
+    private int laggingReadCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
         this.platform = platform;
@@ -121,6 +127,15 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Returns the number of pages on which workers have evaluated a write. */
     int getEncodedPageCount() {
         return encodedPageCount;
+    }
+
+    int getReadCount() {
+        return readCount;
+    }
+
+    /** Returns the number of pages that were read before the timestamp of their request. */
+    int getLaggingReadCount() {
+        return laggingReadCount;
     }
 
     int getOutcomeReadCount() {
@@ -172,12 +187,13 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         }
         return deliver(endpoint, request, message -> switch (message) {
             case SequencerRequest submission -> submit(submission);
-            case SequencerProtocol.StateRequest _ ->
+            case SequencerProtocol.StateRequest state ->
                 CompletableFuture.completedFuture(new SequencerProtocol.StateResponse(
                         getState().lastTimestamp(),
                         getState().catalog(),
                         getState().topology(),
-                        getState().getOutcomeHorizon()));
+                        getState().getOutcomeHorizon(),
+ state.writes() == null ? null : writes.listWrites(state.writes(), getState().lastTimestamp())));
             default -> throw new AssertionError(message);
         });
     }
@@ -216,7 +232,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         if (message instanceof WorkerProtocol.ReadRequest read) {
             assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
             outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
-            WorkerProtocol.Rows page = store.read(read, platform.drawChance(shortPageProbability) ? 2 : 100);
+            long lagMicros = chooseLagMicros(read);
+            WorkerProtocol.Rows page = store.read(
+                            read.withLag(lagMicros), platform.drawChance(shortPageProbability) ? 2 : 100)
+                    .withLag(lagMicros);
             if (read.write() == null) {
                 return page;
             }
@@ -228,6 +247,14 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
         }
         return store.validate((WorkerProtocol.ValidateStage) message);
+    }
+
+    /** Most workers lag as far as the request permits. */
+    private long chooseLagMicros(WorkerProtocol.ReadRequest read) {
+        readCount++;
+        long lagMicros = readCount % 4 == 0 ? read.maxLagMicros() / 2 : read.maxLagMicros();
+        laggingReadCount += lagMicros > 0 ? 1 : 0;
+        return lagMicros;
     }
 
     /** Suspends the caller until the call has ended. */
@@ -304,6 +331,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             if (batch == null) {
                 return;
             }
+            writes.addBatch(batch);
             batchesInFlight.add(batch);
             Sequencer proposer = sequencer;
             platform.schedule(platform.drawDelayNanos(REPLICATION_DELAY_NANOS), () -> {
@@ -330,6 +358,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         sequencer
                 .abandonRequests()
                 .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
+        writes = new WriteRing(WRITE_RING_CAPACITY);
         applied = AppliedState.decode(applied.encode());
         sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
         reservationInvariant = new ReservationInvariant(platform, store);

@@ -77,7 +77,7 @@ final class TopCommand implements Runnable {
                         .toList();
         return client
                 .queryNodes(
-                        leaders, SequencerProtocol.GET_STATE, new SequencerProtocol.StateRequest(-1, Long.MAX_VALUE))
+                        leaders, SequencerProtocol.GET_STATE, new SequencerProtocol.StateRequest(-1, Long.MAX_VALUE, null))
                 .values()
                 .stream()
                 .findAny()

@@ -125,6 +125,20 @@ public final class ReadService implements AutoCloseable {
 
     /** Handles {@link WorkerProtocol#READ} without blocking. */
     public CompletableFuture<WorkerProtocol.ReadResponse> read(WorkerProtocol.ReadRequest request) {
+        long lagMicros = Math.clamp(request.timestamp() - waiters.getFrontier(), 0, request.maxLagMicros());
+        if (lagMicros == 0) {
+            return readAtTimestamp(request);
+        }
+        return readAtTimestamp(request.withLag(lagMicros)).thenApply(response -> switch (response) {
+            case WorkerProtocol.Rows rows -> rows.withLag(lagMicros);
+            // The caller holds the history only from its own timestamp on.
+            case WorkerProtocol.HistoryDiscarded(long since)
+            when since <= request.timestamp() -> new WorkerProtocol.Unavailable("the history ends at " + since);
+            default -> response;
+        });
+    }
+
+    private CompletableFuture<WorkerProtocol.ReadResponse> readAtTimestamp(WorkerProtocol.ReadRequest request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
         runGuarded(response, () -> {
             request.partitions().forEach(cursor -> checkServing(cursor.partition()));

@@ -83,6 +83,19 @@ class ReadServiceTest {
         assertThat(isReadInline(condition)).isTrue();
     }
 
+    @Test
+    void readsAtTheFrontierOnlyIfTheRequestPermitsThatLag() {
+        ReadSpec spec = ReadSpec.of(ITEMS_ID, new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KEY)));
+        var cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        long timestamp = log.getLastTimestamp() + 10;
+        assertThat(reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 9)))
+                .isNotDone();
+        var rows = (WorkerProtocol.Rows) reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 15))
+                .join();
+        assertThat(rows.updates()).containsExactly(new Update(TestSchema.createItem(42), 1));
+        assertThat(rows.lagMicros()).isEqualTo(10);
+    }
+
     private boolean isReadInline(KeyCondition condition) {
         var cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
         var request = new WorkerProtocol.ReadRequest(
