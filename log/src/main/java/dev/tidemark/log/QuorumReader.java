@@ -1,17 +1,17 @@
 package dev.tidemark.log;
 
 import dev.tidemark.transport.Endpoint;
-import dev.tidemark.transport.Transport;
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.transport.loop.CarrierLoop;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import dev.tidemark.transport.loop.CarrierLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the leader's state in one round trip, by asking followers for their terms at the same time. It asks only as many as a
@@ -108,7 +108,8 @@ public final class QuorumReader {
             Leadership leadership, Map<NodeAddress, CompletableFuture<TermReport>> reports, long startNanos) {
         CompletableFuture<Boolean> firstOutcome = leadership.awaitConfirmation(reports);
         if (!firstOutcome.isDone()) {
-            clock.completeOnTimeout(firstOutcome, false, Math.max(MIN_HEDGE_DELAY_NANOS, clock.getNanos() - startNanos));
+            clock.completeOnTimeout(
+                    firstOutcome, false, Math.max(MIN_HEDGE_DELAY_NANOS, clock.getNanos() - startNanos));
         }
         return firstOutcome.thenCompose(isConfirmed ->
                 isConfirmed ? firstOutcome : leadership.awaitConfirmation(requestAllReports(leadership, reports)));

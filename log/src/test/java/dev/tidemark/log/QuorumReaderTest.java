@@ -1,12 +1,5 @@
 package dev.tidemark.log;
 
-import java.util.Queue;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,10 +9,16 @@ import dev.tidemark.transport.InMemoryNetwork;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,7 +121,8 @@ class QuorumReaderTest {
 
                     @Override
                     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-                        return completedFuture(client.call(endpoint, request, timeoutMillis).join());
+                        return completedFuture(
+                                client.call(endpoint, request, timeoutMillis).join());
                     }
                 },
                 new QuorumReader.Clock() {

@@ -1,11 +1,11 @@
 package dev.tidemark.commit.protocol;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.google.common.primitives.Shorts;
 import dev.tidemark.core.ByteWriter;
-import java.util.List;
 import dev.tidemark.core.Bytes;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log has changed in some tables, up to the timestamp of a {@link SequencerProtocol.StateResponse}. It tells a gateway at
@@ -22,7 +22,8 @@ public record RecentWrites(long since, List<TableWrite> writes) {
      *
      * @param keyHashes the low two bytes of the hash of each changed primary key, or null if any key may have changed
      */
-    public record TableWrite(int tableId, long timestamp, @Nullable Bytes keyHashes) {
+    public record TableWrite(
+            int tableId, long timestamp, @Nullable Bytes keyHashes) {
         public static void writeKeyHash(ByteWriter keyHashes, int keyHash) {
             keyHashes.writeByte(keyHash >>> Byte.SIZE);
             keyHashes.writeByte(keyHash);

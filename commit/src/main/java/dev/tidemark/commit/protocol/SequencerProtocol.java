@@ -43,7 +43,8 @@ public final class SequencerProtocol {
             long timestamp,
             @Nullable Catalog catalog,
             @Nullable Topology topology,
-            OutcomeHorizon outcomeHorizon, @Nullable RecentWrites writes) {}
+            OutcomeHorizon outcomeHorizon,
+            @Nullable RecentWrites writes) {}
 
     /** The most contended keys, in descending order of conflicts. */
     public record ContendedKeys(List<ContendedKey> keys) {}

@@ -48,7 +48,7 @@ public final class WorkerProtocol {
             boolean withTimestamps,
             int columnCount,
             @Nullable RowLocalWrite write,
- long maxLagMicros) {
+            long maxLagMicros) {
         public ReadRequest(
                 ReadSpec spec,
                 List<PartitionCursor> partitions,
@@ -72,7 +72,8 @@ public final class WorkerProtocol {
 
         /** Returns the request that reads exactly {@code lagMicros} earlier. */
         public ReadRequest withLag(long lagMicros) {
-            return new ReadRequest(spec, partitions, afterTimestamp, timestamp - lagMicros, withTimestamps, columnCount, write, 0);
+            return new ReadRequest(
+                    spec, partitions, afterTimestamp, timestamp - lagMicros, withTimestamps, columnCount, write, 0);
         }
     }
 
@@ -122,7 +123,8 @@ public final class WorkerProtocol {
             List<Long> timestamps,
             List<PartitionCursor> unfinished,
             long scannedRowCount,
-            @Nullable EncodedChanges changes, long lagMicros)
+            @Nullable EncodedChanges changes,
+            long lagMicros)
             implements ReadResponse {
         public Rows(
                 List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount) {

@@ -1,7 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.protocol.RecentWrites;
-
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;

@@ -42,7 +42,8 @@ final class EntryAppender implements AutoCloseable {
         executor.close();
     }
 
-    private CompletableFuture<AppendResult> appendQueuedBatch(ReplicatedLog log, long term, Batch batch, WriteRing ring) {
+    private CompletableFuture<AppendResult> appendQueuedBatch(
+            ReplicatedLog log, long term, Batch batch, WriteRing ring) {
         try {
             ring.addBatch(batch);
             return log.compareAndAppend(term, batch.assembleEntry());

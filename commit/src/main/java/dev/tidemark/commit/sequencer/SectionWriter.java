@@ -1,7 +1,5 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.protocol.RecentWrites;
-
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.EncodedChange;
@@ -11,6 +9,7 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;

@@ -1,13 +1,12 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.protocol.RecentWrites;
-
 import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.commit.protocol.SequenceProtocol;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -215,14 +214,16 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private SequencerProtocol.StateResponse readState(SequencerProtocol.StateRequest request) {
         ClusterState current = getState();
         // In another term, an entry of another leader could end at the same timestamp as one that never committed.
-        RecentWrites writes = request.writes() != null && epoch instanceof Epoch leading && leading.term() == leadingTerm
-                ? leading.writes().listWrites(request.writes(), current.lastTimestamp())
-                : null;
+        RecentWrites writes =
+                request.writes() != null && epoch instanceof Epoch leading && leading.term() == leadingTerm
+                        ? leading.writes().listWrites(request.writes(), current.lastTimestamp())
+                        : null;
         return new SequencerProtocol.StateResponse(
                 current.lastTimestamp(),
                 current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
                 current.topology().version() == request.topologyVersion() ? null : current.topology(),
-                current.getOutcomeHorizon(), writes);
+                current.getOutcomeHorizon(),
+                writes);
     }
 
     private void run() {
@@ -294,15 +295,16 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         long sizeBytes = batch.estimateBytes();
         long startNanos = System.nanoTime();
         current.window().recordAppend(sizeBytes, startNanos);
-        appender.appendBatch(Objects.requireNonNull(log), current.term(), batch, current.writes()).whenComplete((result, failure) -> {
-            AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
-            if (!(outcome instanceof AppendResult.Committed)) {
-                current.failed().set(true);
-            }
-            current.window().recordCompletion(sizeBytes, System.nanoTime() - startNanos);
-            LockSupport.unpark(thread);
-            batch.completeRequests(outcome);
-        });
+        appender.appendBatch(Objects.requireNonNull(log), current.term(), batch, current.writes())
+                .whenComplete((result, failure) -> {
+                    AppendResult outcome = failure == null ? result : new AppendResult.Indeterminate();
+                    if (!(outcome instanceof AppendResult.Committed)) {
+                        current.failed().set(true);
+                    }
+                    current.window().recordCompletion(sizeBytes, System.nanoTime() - startNanos);
+                    LockSupport.unpark(thread);
+                    batch.completeRequests(outcome);
+                });
         return true;
     }
 

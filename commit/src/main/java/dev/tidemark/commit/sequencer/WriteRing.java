@@ -1,16 +1,15 @@
 package dev.tidemark.commit.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.protocol.RecentWrites;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import dev.tidemark.commit.protocol.RecentWrites.TableWrite;
 import dev.tidemark.log.LogEntry;
 import java.util.ArrayList;
-import dev.tidemark.commit.format.ControlRecord;
-
-import dev.tidemark.commit.protocol.RecentWrites.TableWrite;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The written keys of the last entries of one sequencer, from which the leader answers requests for {@link RecentWrites}. Its work
@@ -45,7 +44,8 @@ public final class WriteRing {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     void addEntry(LogEntry entry, List<TableWrite> writes) {
-        // After an override, only this sequencer's first entry shows that a worker has discarded the entries that were lost.
+        // After an override, only this sequencer's first entry shows that a worker has discarded the entries that were
+        // lost.
         if (!isFirstEntry && LogFormat.decodeControl(entry.control()).stream().allMatch(WriteRing::changesNoRead)) {
             entries.set(getIndex(entryCount), new Entry(entry.previousTimestamp(), entry.lastTimestamp(), writes));
             entryCount++;

@@ -1,13 +1,13 @@
 package dev.tidemark.commit.sequencer;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import dev.tidemark.commit.protocol.RecentWrites.TableWrite;
 import dev.tidemark.core.ByteWriter;
-import java.util.List;
+import dev.tidemark.core.Bytes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import dev.tidemark.core.Bytes;
+import java.util.List;
 
-import dev.tidemark.commit.protocol.RecentWrites.TableWrite;
 /** The hashes of the primary keys that one entry changes, by table. One thread at a time uses it. */
 final class WrittenKeys {
     /** With more keys, the whole table counts as changed. */

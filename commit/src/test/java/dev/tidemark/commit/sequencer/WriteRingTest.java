@@ -1,17 +1,17 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.core.Bytes;
-import java.util.stream.IntStream;
-import dev.tidemark.log.LogEntry;
-import dev.tidemark.commit.format.LogFormat;
-import dev.tidemark.core.ByteWriter;
-import dev.tidemark.commit.format.ControlRecord;
-import org.junit.jupiter.api.Test;
-import dev.tidemark.commit.protocol.RecentWrites;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.commit.protocol.RecentWrites.TableWrite;
+import dev.tidemark.core.ByteWriter;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.log.LogEntry;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Each entry ends at the timestamp after that of its predecessor. */
 class WriteRingTest {
@@ -28,9 +28,11 @@ class WriteRingTest {
         assertThat(writes.writes()).extracting(TableWrite::timestamp).containsExactly(4L, 3L);
         assertThat(writes.writes()).extracting(TableWrite::getKeyCount).containsOnly(2);
 
-        assertThat(ring.listWrites(new RecentWrites.Request(3, List.of(TABLE_ID), List.of()), 4).writes())
+        assertThat(ring.listWrites(new RecentWrites.Request(3, List.of(TABLE_ID), List.of()), 4)
+                        .writes())
                 .containsExactly(new TableWrite(TABLE_ID, 4, null));
-        assertThat(ring.listWrites(new RecentWrites.Request(3, List.of(TABLE_ID + 1), List.of()), 4).writes())
+        assertThat(ring.listWrites(new RecentWrites.Request(3, List.of(TABLE_ID + 1), List.of()), 4)
+                        .writes())
                 .isEmpty();
     }
 
@@ -62,7 +64,8 @@ class WriteRingTest {
     }
 
     private RecentWrites listWrites(long afterTimestamp, long timestamp) {
-        return ring.listWrites(new RecentWrites.Request(afterTimestamp, List.of(TABLE_ID), List.of(TABLE_ID)), timestamp);
+        return ring.listWrites(
+                new RecentWrites.Request(afterTimestamp, List.of(TABLE_ID), List.of(TABLE_ID)), timestamp);
     }
 
     private void addEntry(int keyCount, ControlRecord record) {

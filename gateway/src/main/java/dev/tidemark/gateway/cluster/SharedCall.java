@@ -1,10 +1,10 @@
 package dev.tidemark.gateway.cluster;
 
-import java.util.concurrent.Executor;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * Lets concurrent callers share a call that is sent after all of them have arrived. Any thread may use it.

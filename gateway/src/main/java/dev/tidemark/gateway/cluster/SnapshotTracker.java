@@ -1,23 +1,20 @@
 package dev.tidemark.gateway.cluster;
 
-import dev.tidemark.commit.protocol.RecentWrites;
-
-import dev.tidemark.transport.loop.CarrierLoop;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.loop.CarrierLoop;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The latest {@link ClusterSnapshot} that this gateway knows of. Commit responses advance it, and a refresh asks the log

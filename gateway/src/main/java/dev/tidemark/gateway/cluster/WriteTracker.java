@@ -1,17 +1,17 @@
 package dev.tidemark.gateway.cluster;
 
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicLongArray;
 import com.google.common.collect.ImmutableList;
-import java.util.List;
 import com.google.common.collect.Maps;
-import java.util.concurrent.atomic.AtomicLong;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.core.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the tables and keys that this gateway queries were last written, from the {@link RecentWrites} that come with its read
@@ -104,7 +104,8 @@ public final class WriteTracker {
         nextRequest = new RecentWrites.Request(
                 0,
                 List.copyOf(tables.keySet()),
-                List.copyOf(Maps.filterValues(tables, table -> table.isReadByKey).keySet()));
+                List.copyOf(
+                        Maps.filterValues(tables, table -> table.isReadByKey).keySet()));
         for (WatchedTable table : tables.values()) {
             table.isRead = false;
             table.isReadByKey = false;
@@ -120,7 +121,10 @@ public final class WriteTracker {
                 0,
                 List.copyOf(tables.keySet()),
                 isReadByKey && !keyedTableIds.contains(tableId)
-                        ? ImmutableList.<Integer>builder().addAll(keyedTableIds).add(tableId).build()
+                        ? ImmutableList.<Integer>builder()
+                                .addAll(keyedTableIds)
+                                .add(tableId)
+                                .build()
                         : keyedTableIds);
     }
 
@@ -130,7 +134,8 @@ public final class WriteTracker {
             raiseTimestamp(table.lastUnlistedWrite, write.timestamp());
         }
         for (int index = 0; index < write.getKeyCount(); index++) {
-            lastKeyWrites.accumulateAndGet(getSlot(write.tableId(), write.getKeyHash(index)), write.timestamp(), Math::max);
+            lastKeyWrites.accumulateAndGet(
+                    getSlot(write.tableId(), write.getKeyHash(index)), write.timestamp(), Math::max);
         }
     }
 

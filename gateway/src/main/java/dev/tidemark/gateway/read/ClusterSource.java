@@ -1,9 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import dev.tidemark.dataflow.source.Cursors;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.tidemark.gateway.cluster.WriteTracker;
-
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.Topology;
@@ -13,12 +9,14 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.CorrectedCopy;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.cluster.WriteTracker;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -34,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -340,7 +339,9 @@ public final class ClusterSource implements DataSource {
 
     /** The rows of other tables, such as outcomes, also change in ways that {@link WriteTracker} does not see. */
     private static boolean isWatchable(TableDefinition table) {
-        return table.kind() == TableKind.BASE || table.kind() == TableKind.UNIQUE_KEYS || table.kind() == TableKind.ACCUMULATION;
+        return table.kind() == TableKind.BASE
+                || table.kind() == TableKind.UNIQUE_KEYS
+                || table.kind() == TableKind.ACCUMULATION;
     }
 
     private static @Nullable Set<Bytes> findPrimaryKeys(ReadSpec spec, TableDefinition table) {

@@ -1,13 +1,13 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.cluster.WriteTracker;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.commit.protocol.WorkerProtocol;
-import dev.tidemark.core.SqlState;
-import dev.tidemark.core.Bytes;
 
 /** A read of one primary key that was sent before its timestamp was known, for {@code knownTimestamp} or an earlier one. */
 record SpeculativeRead(ReadSpec spec, Set<Bytes> primaryKeys, long knownTimestamp, WorkerCall call) {

@@ -1,14 +1,13 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.gateway.cluster.ClusterSnapshot;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.core.SqlException;
-
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.read.ReplanningCursor;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PendingTransaction;

@@ -1,25 +1,26 @@
 package dev.tidemark.gateway.cluster;
 
-import dev.tidemark.transport.Endpoint;
-import java.util.SplittableRandom;
-import dev.tidemark.sql.catalog.Catalog;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Streams;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
-import java.util.concurrent.CompletableFuture;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Sockets;
 import dev.tidemark.transport.loop.CarrierLoop;
 import dev.tidemark.transport.loop.CarrierLoopGroup;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import dev.tidemark.transport.Sockets;
 import org.junit.jupiter.api.AfterEach;
-import dev.tidemark.commit.protocol.SequencerProtocol;
-import dev.tidemark.commit.format.Topology;
-import java.util.List;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import com.google.common.collect.Streams;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Refreshes on several event loops, against a leader whose calls are served and answered in a seeded order. */
 class SnapshotTrackerTest {
@@ -52,15 +53,25 @@ class SnapshotTrackerTest {
                 ClusterSnapshot before = tracker.getSnapshot();
                 switch (step < STEP_COUNT ? random.nextInt(8) : -1) {
                     case 0 -> leader.commitEntry(random.nextInt(3) == 0, random.nextInt(3) == 0);
-                    case 1 -> tracker.observeCommit(
-                            leader.getState().timestamp(), leader.getState().catalog().version());
-                    case 2 -> minTimestamps.put(tracker.startRefresh(), leader.getState().timestamp());
-                    case 3, 4 -> minTimestamps.put(
-                            loops.get(random.nextInt(loops.size())).submit(tracker::startRefresh).syncUninterruptibly().getNow(),
-                            leader.getState().timestamp());
+                    case 1 ->
+                        tracker.observeCommit(
+                                leader.getState().timestamp(),
+                                leader.getState().catalog().version());
+                    case 2 ->
+                        minTimestamps.put(
+                                tracker.startRefresh(), leader.getState().timestamp());
+                    case 3, 4 ->
+                        minTimestamps.put(
+                                loops.get(random.nextInt(loops.size()))
+                                        .submit(tracker::startRefresh)
+                                        .syncUninterruptibly()
+                                        .getNow(),
+                                leader.getState().timestamp());
                     default -> {
                         if (!leader.events.isEmpty()) {
-                            leader.events.remove(random.nextInt(leader.events.size())).run();
+                            leader.events
+                                    .remove(random.nextInt(leader.events.size()))
+                                    .run();
                         }
                     }
                 }
@@ -68,8 +79,10 @@ class SnapshotTrackerTest {
 
                 ClusterSnapshot view = tracker.getSnapshot();
                 assertThat(view.timestamp()).isGreaterThanOrEqualTo(before.timestamp());
-                assertThat(view.topology().version()).isGreaterThanOrEqualTo(before.topology().version());
-                assertThat(view.catalog()).isSameAs(leader.states.get((int) view.timestamp()).catalog());
+                assertThat(view.topology().version())
+                        .isGreaterThanOrEqualTo(before.topology().version());
+                assertThat(view.catalog())
+                        .isSameAs(leader.states.get((int) view.timestamp()).catalog());
                 maxInFlightCount = Math.max(maxInFlightCount, leader.events.size());
             }
         }
@@ -97,7 +110,9 @@ class SnapshotTrackerTest {
             states.add(new ClusterSnapshot(
                     states.size(),
                     changesCatalog ? state.catalog().withNextVersion() : state.catalog(),
-                    changesTopology ? new Topology(state.topology().version() + 1, Map.of(), List.of()) : state.topology(),
+                    changesTopology
+                            ? new Topology(state.topology().version() + 1, Map.of(), List.of())
+                            : state.topology(),
                     OutcomeHorizon.INITIAL));
         }
 
@@ -112,7 +127,8 @@ class SnapshotTrackerTest {
                         state.timestamp(),
                         state.catalog().version() == known.catalogVersion() ? null : state.catalog(),
                         state.topology().version() == known.topologyVersion() ? null : state.topology(),
-                        state.outcomeHorizon(), null);
+                        state.outcomeHorizon(),
+                        null);
                 events.add(() -> result.complete((R) response));
             });
             return result;

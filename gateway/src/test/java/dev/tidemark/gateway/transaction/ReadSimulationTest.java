@@ -1,17 +1,18 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.gateway.transaction.LedgerModel.Operation;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
-import dev.tidemark.commit.change.RequestLimits;
-import java.util.IntSummaryStatistics;
-import dev.tidemark.core.Cancellation;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.gateway.transaction.LedgerModel.Operation;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Runs single queries beside writers, DDL and faults, on workers that lag as far as each request permits. Each result must equal
@@ -27,7 +28,8 @@ class ReadSimulationTest {
     @Test
     void speculativeAndLaggingReadsEqualReadsAtTheirTimestamp() {
         Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds = onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 200));
+        LongStream seeds =
+                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 200));
         IntSummaryStatistics laggingReadCounts = seeds.parallel()
                 .mapToInt(seed -> {
                     try {
@@ -52,9 +54,11 @@ class ReadSimulationTest {
             reader.connect();
             countWorkerCalls(cluster, reader, 1);
 
-            writer.runWrite(new Operation("INSERT INTO accounts VALUES (2, 0, 0, NULL)", List.of(), false, _ -> List.of()));
+            writer.runWrite(
+                    new Operation("INSERT INTO accounts VALUES (2, 0, 0, NULL)", List.of(), false, _ -> List.of()));
             assertThat(countWorkerCalls(cluster, reader, 1)).isEqualTo(1);
-            writer.runWrite(new Operation("INSERT INTO accounts VALUES (1, 0, 0, NULL)", List.of(), false, _ -> List.of()));
+            writer.runWrite(
+                    new Operation("INSERT INTO accounts VALUES (1, 0, 0, NULL)", List.of(), false, _ -> List.of()));
             assertThat(countWorkerCalls(cluster, reader, 1)).isEqualTo(2);
             assertThat(countWorkerCalls(cluster, reader, 1)).isEqualTo(1);
         });
@@ -94,17 +98,18 @@ class ReadSimulationTest {
 
         cluster.setFaultProbability(random.nextInt(3) * 0.01);
         AtomicInteger runningWriterCount = new AtomicInteger(WRITER_COUNT);
-        clients.subList(0, WRITER_COUNT).forEach(writer -> platform.runInBackground(() -> {
-            IntStream.range(0, TRANSACTION_COUNT).forEach(_ -> writer.runTransaction(false));
-            runningWriterCount.decrementAndGet();
-        }));
-        clients.subList(WRITER_COUNT, clients.size()).forEach(reader -> platform.runInBackground(() -> {
-            while (runningWriterCount.get() > 0) {
-                reader.runQuery(
-                        drawQuery(random));
-                platform.sleep(platform.drawDelayNanos(4_000_000), new Cancellation());
-            }
-        }));
+        clients.subList(0, WRITER_COUNT)
+                .forEach(writer -> platform.runInBackground(() -> {
+                    IntStream.range(0, TRANSACTION_COUNT).forEach(_ -> writer.runTransaction(false));
+                    runningWriterCount.decrementAndGet();
+                }));
+        clients.subList(WRITER_COUNT, clients.size())
+                .forEach(reader -> platform.runInBackground(() -> {
+                    while (runningWriterCount.get() > 0) {
+                        reader.runQuery(drawQuery(random));
+                        platform.sleep(platform.drawDelayNanos(4_000_000), new Cancellation());
+                    }
+                }));
         platform.runInBackground(() -> {
             platform.sleep(random.nextLong(100_000_000), new Cancellation());
             administrator.executeDdl("CREATE TABLE unrelated (id int)");

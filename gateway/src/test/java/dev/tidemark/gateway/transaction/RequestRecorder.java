@@ -120,7 +120,11 @@ final class RequestRecorder implements Transport, LeaderCaller {
     public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         if (!(request instanceof SequencerRequest submission)) {
             return CompletableFuture.completedFuture((R) new SequencerProtocol.StateResponse(
-                    getLaggingTimestamp(), initialState.catalog(), initialState.topology(), OutcomeHorizon.INITIAL, null));
+                    getLaggingTimestamp(),
+                    initialState.catalog(),
+                    initialState.topology(),
+                    OutcomeHorizon.INITIAL,
+                    null));
         }
         requestsByMillisecond
                 .getLast()

@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.sequencer.WriteRing;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ChunkEncoder;
@@ -20,6 +18,7 @@ import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.commit.sequencer.WriteRing;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
@@ -193,7 +192,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                         getState().catalog(),
                         getState().topology(),
                         getState().getOutcomeHorizon(),
- state.writes() == null ? null : writes.listWrites(state.writes(), getState().lastTimestamp())));
+                        state.writes() == null
+                                ? null
+                                : writes.listWrites(state.writes(), getState().lastTimestamp())));
             default -> throw new AssertionError(message);
         });
     }

@@ -77,7 +77,9 @@ final class TopCommand implements Runnable {
                         .toList();
         return client
                 .queryNodes(
-                        leaders, SequencerProtocol.GET_STATE, new SequencerProtocol.StateRequest(-1, Long.MAX_VALUE, null))
+                        leaders,
+                        SequencerProtocol.GET_STATE,
+                        new SequencerProtocol.StateRequest(-1, Long.MAX_VALUE, null))
                 .values()
                 .stream()
                 .findAny()

@@ -1,12 +1,11 @@
 package dev.tidemark.transport.loop;
 
-import java.util.concurrent.CompletableFuture;
-
 import dev.tidemark.core.FailStop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;

@@ -90,8 +90,9 @@ class ReadServiceTest {
         long timestamp = log.getLastTimestamp() + 10;
         assertThat(reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 9)))
                 .isNotDone();
-        var rows = (WorkerProtocol.Rows) reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 15))
-                .join();
+        var rows = (WorkerProtocol.Rows)
+                reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 15))
+                        .join();
         assertThat(rows.updates()).containsExactly(new Update(TestSchema.createItem(42), 1));
         assertThat(rows.lagMicros()).isEqualTo(10);
     }

@@ -1,21 +1,22 @@
 package dev.tidemark.commit.control.simulation;
 
-import dev.tidemark.transport.Endpoint;
-import java.util.SplittableRandom;
-import dev.tidemark.transport.Transport;
-import dev.tidemark.log.QuorumReader;
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.log.Leadership;
-import dev.tidemark.transport.Lane;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.log.TermReport;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.log.LeaderRead;
+import dev.tidemark.log.Leadership;
+import dev.tidemark.log.QuorumReader;
+import dev.tidemark.log.TermReport;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Transport;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import dev.tidemark.transport.Empty;
-import dev.tidemark.transport.NodeAddress;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that reads the number of committed entries through the real {@link QuorumReader}, and checks that no result is stale.
@@ -79,10 +80,13 @@ final class ModelReader implements Transport, QuorumReader.LeaderAccess, QuorumR
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         CompletableFuture<R> result = new CompletableFuture<>();
         cluster.network.scheduleAction(timeoutMillis, () -> result.completeExceptionally(CALL_FAILURE));
-        cluster.network.scheduleAction(drawDelayMillis(), () -> cluster.findProcess(target)
-                .map(process -> endpoint.equals(TermReport.ENDPOINT) ? reportTerm(process) : readUnconfirmed(process))
-                .ifPresent(response ->
-                        cluster.network.scheduleAction(drawDelayMillis(), () -> result.complete((R) response))));
+        cluster.network.scheduleAction(
+                drawDelayMillis(),
+                () -> cluster.findProcess(target)
+                        .map(process ->
+                                endpoint.equals(TermReport.ENDPOINT) ? reportTerm(process) : readUnconfirmed(process))
+                        .ifPresent(response -> cluster.network.scheduleAction(
+                                drawDelayMillis(), () -> result.complete((R) response))));
         return result;
     }
 
