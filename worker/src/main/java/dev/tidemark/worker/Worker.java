@@ -25,6 +25,7 @@ import dev.tidemark.worker.replication.ReplicaSupervisor;
 import dev.tidemark.worker.replication.SharedFollower;
 import dev.tidemark.worker.replication.UnidentifiedReplicas;
 import dev.tidemark.worker.store.CorruptDataException;
+import dev.tidemark.worker.store.DiskFullException;
 import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RecordFile;
@@ -264,7 +265,12 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         if (newest.equals(topology)) {
             return;
         }
-        topologyFile.write(newest);
+        try {
+            topologyFile.writeAsMetadata(newest, context.pools().getDiskSpace());
+        } catch (DiskFullException _) {
+            // The next round of maintenance tries again.
+            return;
+        }
         topology = newest;
         context.pools().setReplicaCount(newest.listPartitions(nodeId).size());
         for (int partition = 0; partition < newest.getPartitionCount(); partition++) {

@@ -26,6 +26,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,32 @@ class WorkerRecoveryTest {
 
         getVolume(3).setFreeBytes(TestVolume.UNLIMITED_BYTES);
 
+        assertItems(3, ROW_COUNT);
+    }
+
+    /** A file in the place of a directory, or the reverse, makes its creation fail as ENOSPC does. */
+    @Test
+    void workerOnAFullDiskWaitsToCreateADirectoryOrToStoreTheTopology() throws IOException {
+        Path replicaPath =
+                Files.createFile(Files.createDirectory(directory.resolve("3")).resolve("partition-0"));
+        assignPartitions(1, 2, 3);
+        getVolume(3).setFreeBytes(0);
+        startWorker(3);
+        Worker worker = workers.get(3);
+        waitUntil(() -> worker.measureUsage().exhaustedPartitions().contains(0));
+
+        Path topologyPath = Files.createDirectory(directory.resolve("3/topology.tmp"));
+        assignPartitions(1, 2, 3);
+        worker.updateTopology(topology);
+        Awaitility.await()
+                .during(Duration.ofMillis(500))
+                .until(() -> worker.getPartitionStatuses().getFirst().topologyVersion() < topology.version());
+
+        Files.delete(topologyPath);
+        Files.delete(replicaPath);
+        waitUntil(() -> Files.isDirectory(replicaPath)
+                && worker.getPartitionStatuses().getFirst().topologyVersion() == topology.version());
+        getVolume(3).setFreeBytes(TestVolume.UNLIMITED_BYTES);
         assertItems(3, ROW_COUNT);
     }
 

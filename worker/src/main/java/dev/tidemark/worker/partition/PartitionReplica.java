@@ -60,7 +60,7 @@ public final class PartitionReplica implements AutoCloseable {
      * @throws CorruptDataException if the checkpoint is damaged or belongs to another partition
      */
     public static PartitionReplica open(int partition, Path path, BackgroundPools pools) throws IOException {
-        Files.createDirectories(path);
+        pools.getDiskSpace().runMetadataWrite(path, () -> Files.createDirectories(path));
         FileSync.syncPath(Objects.requireNonNull(path.getParent()));
         Manifest stored = Objects.requireNonNullElse(Manifest.getFile(path).read(), Manifest.createEmpty(partition));
         if (stored.partition() != partition) {

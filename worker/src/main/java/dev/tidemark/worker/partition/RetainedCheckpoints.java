@@ -84,7 +84,8 @@ final class RetainedCheckpoints {
         try {
             Set<Long> removedIds = Sets.difference(current.collectRunIds(), next.collectRunIds());
             for (long runId : Sets.intersection(removedIds, collectRunIds())) {
-                createMissingLink(getRunLink(runId), RunDirectory.getFile(directory, runId));
+                space.runMetadataWrite(
+                        directory, () -> createMissingLink(getRunLink(runId), RunDirectory.getFile(directory, runId)));
                 runLinks.add(getRunLink(runId));
             }
             Manifest.getFile(directory).write(next, space);

@@ -87,7 +87,7 @@ record CheckpointDownload(
 
     private void copyCheckpoint(NodeAddress peer, CheckpointProtocol.Offered offered) throws IOException {
         Directories.deleteRecursively(directory);
-        Files.createDirectories(directory);
+        space.runMetadataWrite(directory, () -> Files.createDirectories(directory));
         try (RunDirectory runs = new RunDirectory(directory, Set.of(), () -> 0)) {
             for (long runId : offered.manifest().collectRunIds()) {
                 copyRun(peer, offered.lease(), runId);
@@ -106,7 +106,9 @@ record CheckpointDownload(
     }
 
     private void copyRun(NodeAddress peer, CheckpointProtocol.Lease lease, long runId) throws IOException {
-        try (OutputStream output = Files.newOutputStream(RunDirectory.getFile(directory, runId))) {
+        Path file = RunDirectory.getFile(directory, runId);
+        space.runMetadataWrite(file, () -> Files.createFile(file));
+        try (OutputStream output = Files.newOutputStream(file)) {
             long offset = 0;
             CheckpointProtocol.RunPart part;
             do {

@@ -73,6 +73,11 @@ public final class DiskSpace {
         if (freeBytes - byteCount < watermarks.getFloorBytes()) {
             throw new DiskFullException(path, freeBytes, null);
         }
+        runMetadataWrite(path, write);
+    }
+
+    /** As {@link #runWrite}, but it may use the space below the floor. On most file systems a new directory or name needs a block too. */
+    public void runMetadataWrite(Path path, FileWrite write) throws IOException {
         try {
             write.run();
         } catch (IOException failure) {

@@ -50,6 +50,12 @@ public record RecordFile<T>(Path path, Codec<T> codec) {
         replaceWithTemporaryFile();
     }
 
+    /** As {@link #write(Object, DiskSpace)}, for a record that may use the space below the floor. */
+    public void writeAsMetadata(T record, DiskSpace space) throws IOException {
+        space.runMetadataWrite(path, () -> Files.write(getTemporaryFile(), encodeRecord(record)));
+        replaceWithTemporaryFile();
+    }
+
     private byte[] encodeRecord(T record) {
         ByteWriter writer = new ByteWriter(1 << 10);
         writer.writeFixedInt(FORMAT_VERSION);
