@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.support.AtomicFiles;
@@ -255,8 +256,8 @@ final class DataDirectory implements AutoCloseable {
      * worker's files could be another cluster's, so they are set aside and the worker copies its partitions again.
      */
     private void adoptUnidentifiedData(boolean wasInitialized) throws IOException {
-        boolean hasWorkerData = Files.exists(getWorkerDirectory());
-        if (!wasInitialized && (hasWorkerData || Files.exists(getLogDirectory()))) {
+        boolean hasWorkerData = hasFiles(getWorkerDirectory());
+        if (!wasInitialized && (hasWorkerData || hasFiles(getLogDirectory()))) {
             throw new OperatorException("setting 'data-dir' = '%s' holds data but no identity file; %s", path, REMEDY);
         }
         if (hasWorkerData && findLogId() == null) {
@@ -266,6 +267,12 @@ final class DataDirectory implements AutoCloseable {
                     "the identity files are damaged, so the worker's files were moved to {}; keep them until you have checked that the cluster has its data",
                     target);
         }
+    }
+
+    /** A link to a new disk, or its mount point, has none. */
+    private static boolean hasFiles(Path directory) throws IOException {
+        return Files.exists(directory)
+                && MoreFiles.listFiles(directory).stream().anyMatch(file -> !file.endsWith("lost+found"));
     }
 
     private static @Nullable String readLogId(Path directory) throws IOException {

@@ -29,7 +29,7 @@ class DataDirectoryTest {
     @BeforeEach
     void createDataDirectory() throws IOException {
         try (DataDirectory directory = open(TestSettings.create(path))) {
-            Files.createDirectory(directory.getLogDirectory());
+            Files.createFile(Files.createDirectory(directory.getLogDirectory()).resolve("replica.state"));
         }
     }
 
@@ -69,6 +69,15 @@ class DataDirectoryTest {
         Files.delete(path.resolve("identity"));
         Files.delete(path.resolve("identity.copy"));
         assertThatThrownBy(() -> open(TestSettings.create(path))).hasMessageContaining("no identity file");
+    }
+
+    @Test
+    void startsWithEmptyDisksForTheLogAndTheWorker(@TempDir Path newPath, @TempDir Path logDisk) throws IOException {
+        Files.createSymbolicLink(newPath.resolve("log"), logDisk);
+        Files.createDirectories(newPath.resolve("worker/lost+found"));
+        open(TestSettings.create(newPath)).close();
+        assertThat(newPath.resolve("identity")).exists();
+        assertThat(newPath.resolve("worker/lost+found")).exists();
     }
 
     @Test
