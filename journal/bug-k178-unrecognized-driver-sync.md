@@ -44,6 +44,8 @@ An independent tester, a model, found three further ways to write without an id 
 pgJDBC's `autosave` causes by itself; an error before `BEGIN; SET LOCAL id` in a pipeline that the driver then splits; and an assignment in invalid UTF-8.
 
 - **Fix.** A block whose assignment was undone, failed or was skipped refuses writes without an id until COMMIT, ROLLBACK, the next BEGIN or RESET. A message that cannot be decoded is examined by its ASCII characters.
+- **A fourth way.** Another independent tester, a model, ran 1,500 random scripts with and without one failing statement. In 17 the error made a write commit without its id: a block assigned
+  a session's id for a later write and failed, and its COMMIT dropped the id. That COMMIT now opens the request, as it does on success. ROLLBACK does not, because it shows that the client knows.
 - **Rejected: an id that survives the rollback.** It would name unrelated writes after a nested transaction was abandoned, and a look-up would call that request committed.
 - **Rejected: opening a request.** BEGIN can fail under overload, and a pool that follows the manual sends no RESET. Its writes without an id would fail for the life of the connection.
 - **Not decidable.** Behind a pooler that is not recognized, the rest of a split request arrives on another connection, as the messages of any other client. Only BEGIN keeps it on one connection, as for any setting in PostgreSQL. The manual and the README require that form there.

@@ -158,6 +158,15 @@ class RequestIdScopeTest extends GatewayFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"BEGIN; Sa; SELECT missing_column", "BEGIN; SELECT missing_column; Sa", "BEGIN; B998 / Sa"})
+    void commitOfFailedBlockOpensTheRequestOfItsSessionId(String block) {
+        runScript(block + " / ROLLBACK; B1");
+        runScript(block.replace("Sa", "La") + " / COMMIT; B2");
+        assertThat(runScript(block + " / COMMIT; B3")).endsWith("E(25P01) Z(I)");
+        assertThat(coordinator.commits).containsExactly("[1]", "[2]");
+    }
+
+    @ParameterizedTest
     @CsvSource({"P, false", "P, true", "Q, false", "Q, true"})
     void assignmentInInvalidUtf8OpensRequest(char messageType, boolean isSkipped) {
         if (isSkipped) {

@@ -87,6 +87,9 @@ final class CommandExecutor {
             machine.checkTransactionBlock("AND CHAIN");
         }
         boolean readOnly = settings.getValues().readOnly();
+        if (commit && !chain) {
+            settings.getRequestScope().beginCommit();
+        }
         boolean committed;
         try {
             committed = commit && machine.commit(chain);

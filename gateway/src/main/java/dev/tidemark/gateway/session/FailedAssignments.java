@@ -125,7 +125,9 @@ final class FailedAssignments {
 
     /** A session's id may outlive its block, and name a later write. */
     private void skipAssignment(boolean hasSessionScope) {
-        if (isInBlock.getAsBoolean()) {
+        if (isInBlock.getAsBoolean() && hasSessionScope) {
+            scope.loseSessionIdInBlock();
+        } else if (isInBlock.getAsBoolean()) {
             scope.loseBlockId(true);
         } else if (isInSkippedBlock && !hasSessionScope) {
             hasSkippedBlockAssignment = true;

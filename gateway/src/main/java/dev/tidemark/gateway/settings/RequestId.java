@@ -73,6 +73,11 @@ final class RequestId {
         return state == State.UNUSED;
     }
 
+    /** Returns whether the open block has assigned it for a write after that block. */
+    boolean isPendingInOwnBlock() {
+        return state == State.PENDING_IN_OWN_BLOCK;
+    }
+
     void beginStatement(StatementRole role) {
         boolean isWrite = role == StatementRole.WRITE;
         state = switch (state) {

@@ -48,6 +48,9 @@ public final class RequestScope {
     /** Whether the client meant to name the block that it believes to be in, although {@link #id} may be null. */
     private boolean isBlockIdLost;
 
+    /** Whether the last assignment of the open block has not run, and had session scope. */
+    private boolean isSessionIdLost;
+
     /** The text of the first statement that the current pipeline has bound under {@link #id}. */
     private @Nullable String firstText;
 
@@ -109,6 +112,7 @@ public final class RequestScope {
         }
         isRequestOpen &= !text.isEmpty();
         isBlockIdLost &= !text.isEmpty();
+        isSessionIdLost = false;
     }
 
     /** Makes every write need an id until the client ends the request. Call it also for an assignment that failed outside a block. */
@@ -129,9 +133,24 @@ public final class RequestScope {
         isBlockIdLost = true;
     }
 
+    /** As {@link #loseBlockId} inside a block, for an assignment with session scope. */
+    public void loseSessionIdInBlock() {
+        isBlockIdLost = true;
+        isSessionIdLost = true;
+    }
+
+    /**
+     * Call it before an unchained COMMIT. If the block has failed, the client may not know yet, and send the write that a session's id
+     * was meant to outlive the block for. Behind a pooler no id may do that.
+     */
+    public void beginCommit() {
+        isRequestOpen |= !isPooled && (isSessionIdLost || (id != null && id.isPendingInOwnBlock()));
+    }
+
     /** Call it when the client shows that its last block has ended: by an unchained COMMIT or ROLLBACK, or by the next BEGIN. */
     public void endBlock() {
         isBlockIdLost = false;
+        isSessionIdLost = false;
     }
 
     private void checkNotPooled() {
