@@ -48,7 +48,8 @@ final class RaftReplica implements AutoCloseable {
 
     private static final int EVICTIONS_PER_MEMORY_LIMIT = 4;
 
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+    static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration TRANSFER_CHECK_INTERVAL = Duration.ofMillis(5);
 
     private final RaftLog.Parts parts;

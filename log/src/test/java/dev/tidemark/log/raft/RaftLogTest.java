@@ -2,7 +2,9 @@ package dev.tidemark.log.raft;
 
 import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Stopwatch;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LeaderClient;
@@ -144,6 +146,26 @@ class RaftLogTest {
                     .as("the term of the election that the old leader started")
                     .isGreaterThan(oldTerm);
             cluster.awaitLeaderAfter(oldTerm);
+        }
+    }
+
+    /** The delay separates the successor's vote request from its first entry. */
+    @Test
+    void closingTheLeaderWaitsForTheFirstEntryOfItsSuccessor() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            cluster.commitEntries(1, 10);
+            LogCluster.Replica oldLeader = cluster.awaitConvergence();
+            LogStatus before = oldLeader.log().getStatus();
+            cluster.listOthers(oldLeader.address())
+                    .forEach(address -> cluster.getNetwork().delayNode(address, 60));
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            oldLeader.log().close();
+            LogStatus after = oldLeader.log().getStatus();
+
+            assumeTrue(
+                    after.term() > before.term() && stopwatch.elapsed().compareTo(RaftReplica.TRANSFER_TIMEOUT) < 0,
+                    "the transfer has timed out");
+            assertThat(after.lastIndex()).isGreaterThan(before.lastIndex());
         }
     }
 

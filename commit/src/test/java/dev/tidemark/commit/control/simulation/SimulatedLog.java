@@ -198,7 +198,11 @@ final class SimulatedLog {
     }
 
     void checkCommit(List<Entry> entries, List<NodeAddress> holders) {
-        assertThat(2 * holders.size()).as("twice the disks of a commit").isGreaterThanOrEqualTo(founders.size());
+        // Exactly half of the founders suffice only after one of them has been drained.
+        assertThat(2 * holders.size())
+                .as("twice the disks of a commit")
+                .isGreaterThanOrEqualTo(founders.size())
+                .isGreaterThan(Math.min(founders.size(), listLogNodes().size()));
         checkPrefix(entries, Math.min(entries.size(), committedEntries.size()));
         committedEntries.addAll(entries.subList(Math.min(entries.size(), committedEntries.size()), entries.size()));
         committedCountsByTerm.merge(entries.getLast().id().term(), entries.size(), Math::max);
