@@ -40,7 +40,9 @@ public enum FaultKind {
     SLOW_NODE,
     /** Each fsync of one node fails with EIO or ENOSPC. */
     FAILED_DISK,
-    /** The disk of one node reports no free space. In half of the cases its files cannot grow either. */
+    /** As {@link #FULL_DISK}, and each write that extends a file fails with ENOSPC. */
+    FAILED_WRITE,
+    /** The disk of one node reports no free space. */
     FULL_DISK,
     /** The disks of all nodes fall below one of the watermarks, so that writes are refused. */
     FULL_CLUSTER,
@@ -77,9 +79,15 @@ public enum FaultKind {
     static final Set<FaultKind> NETWORK_KINDS =
             Sets.immutableEnumSet(PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION);
     static final Set<FaultKind> SYSCALL_KINDS =
-            Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, FULL_DISK, FULL_CLUSTER, CLOCK_JUMP);
+            Sets.immutableEnumSet(SLOW_DISK, FAILED_DISK, FAILED_WRITE, FULL_DISK, FULL_CLUSTER, CLOCK_JUMP);
 
-    /** The kinds after which a target may be down. After any other kind, a stopped target has crashed. */
+    /** The kinds that give one node no free space. */
+    static final Set<FaultKind> FULL_NODE_KINDS = Set.of(FAILED_WRITE, FULL_DISK);
+
+    /** The kinds whose target may stop itself, if it reports the error of the system call. */
+    static final Set<FaultKind> IO_ERROR_KINDS = Set.of(FAILED_DISK, FAILED_WRITE);
+
+    /** The kinds that stop their targets. */
     static final Set<FaultKind> STOPPING_KINDS = Set.of(
             KILL,
             RESTART,
@@ -89,8 +97,6 @@ public enum FaultKind {
             EMPTY_DISK,
             OLD_DISK,
             CORRUPT_DISK,
-            FAILED_DISK,
-            FULL_DISK,
             LONG_LOG_OUTAGE,
             LONG_WORKER_OUTAGE,
             KILL_ZONE,

@@ -36,22 +36,31 @@ public final class FaultRunner {
     private final FaultyCluster cluster;
     private final RandomGenerator random;
     private final StallMonitor stalls;
+    private final FullDiskPeriod fullDisks;
     private final Violations violations;
     private final Duration longFaultDuration;
 
     /** Corruption can stay undetected, so one node gets all of it; otherwise it could reach every replica. */
     private @Nullable String corruptedNodeId;
 
+    /** The node whose system calls the current fault makes fail. */
+    private @Nullable String ioErrorNodeId;
     /** The latest status of the cluster. */
     private List<ReportedNode> nodes = List.of();
 
     /** Each of the {@link FaultKind#LONG_KINDS} lasts for {@code longFaultDuration}. */
     public FaultRunner(
-            FaultyCluster cluster, long seed, Duration longFaultDuration, StallMonitor stalls, Violations violations) {
+            FaultyCluster cluster,
+            long seed,
+            Duration longFaultDuration,
+            StallMonitor stalls,
+            FullDiskPeriod fullDisks,
+            Violations violations) {
         this.longFaultDuration = longFaultDuration;
         this.cluster = cluster;
         this.random = new SplittableRandom(~seed);
         this.stalls = stalls;
+        this.fullDisks = fullDisks;
         this.violations = violations;
     }
 
@@ -66,11 +75,14 @@ public final class FaultRunner {
                 Collections.shuffle(remainingKinds, random);
             }
             FaultKind kind = remainingKinds.removeLast();
+            fullDisks.recordInjection(kind);
             switch (kind) {
                 case OVERLAP -> results.add(runOverlap(kind, () -> {}));
                 case PLACEMENT_OVERLAP -> results.addAll(runPlacementOverlap());
                 default -> results.add(runFault(kind));
             }
+            fullDisks.recordRecovery(kind, System.nanoTime());
+            ioErrorNodeId = null;
             System.err.println(results.getLast());
         }
         return results;
@@ -170,6 +182,9 @@ public final class FaultRunner {
 
     private FaultyCluster.Repair injectFault(FaultKind kind, List<ReportedNode> targets) throws IOException {
         System.err.println(Instant.now() + " injecting " + kind.getLabel() + " into nodes " + getIds(targets));
+        if (FaultKind.IO_ERROR_KINDS.contains(kind)) {
+            ioErrorNodeId = targets.getFirst().id();
+        }
         return cluster.injectFault(kind, targets, nodes, random);
     }
 
@@ -273,12 +288,17 @@ public final class FaultRunner {
                 .toList();
         List<String> crashedIds = new ArrayList<>();
         for (String id : stoppedIds) {
-            if (!faultedIds.contains(id) && !(id.equals(corruptedNodeId) && cluster.hasHaltedOnCorruptEntry(id))) {
+            if (!faultedIds.contains(id)
+                    && !(id.equals(ioErrorNodeId) && cluster.hasHaltedOnIoError(id))
+                    && !(id.equals(corruptedNodeId) && cluster.hasHaltedOnCorruptEntry(id))) {
                 crashedIds.add(id);
             }
         }
         if (!crashedIds.isEmpty()) {
             violations.report("node_crash", "nodes %s stopped without a fault; see their logs", crashedIds);
+        }
+        if (stoppedIds.contains(ioErrorNodeId)) {
+            ioErrorNodeId = null;
         }
         if (!stoppedIds.isEmpty()) {
             cluster.startStoppedNodes();

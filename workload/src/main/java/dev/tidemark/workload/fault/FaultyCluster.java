@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -30,6 +31,7 @@ public final class FaultyCluster implements AutoCloseable {
     private static final int PROXY_PORT_OFFSET = 350;
     private static final int MAX_PROXIED_NODE_COUNT = 12;
     private static final int MAX_HALT_REPORT_LINE_COUNT = 100;
+    private static final int DISK_QUOTA_MEBIBYTES = 1 << 20;
     private static final int EIO = 5;
     private static final int ENOSPC = 28;
     /** On a disk of 8 GiB or more, these refuse growth, then updates too, and then all but small deletions. */
@@ -82,7 +84,15 @@ public final class FaultyCluster implements AutoCloseable {
 
     /** Starts the nodes and returns the cluster's URL. */
     public String startCluster() throws IOException {
-        cluster.createCluster(Collections.disjoint(kinds, FaultKind.NETWORK_KINDS) ? List.of() : startProxies());
+        List<String> arguments = new ArrayList<>();
+        if (!Collections.disjoint(kinds, FaultKind.NETWORK_KINDS)) {
+            arguments.addAll(startProxies());
+        }
+        if (!Collections.disjoint(kinds, FaultKind.FULL_NODE_KINDS)) {
+            // Without a quota the nodes report one shared volume, which is as full as any of them sees it.
+            arguments.add("--set=max-disk-mb=" + DISK_QUOTA_MEBIBYTES);
+        }
+        cluster.createCluster(arguments);
         return cluster.readUrl();
     }
 
@@ -123,10 +133,22 @@ public final class FaultyCluster implements AutoCloseable {
 
     /** Returns whether the last output of the stopped node {@code nodeId} reports that it halted on a corrupt log entry. */
     boolean hasHaltedOnCorruptEntry(String nodeId) throws IOException {
+        return hasHaltReport(nodeId, line -> line.endsWith(".segment is corrupt"));
+    }
+
+    /** Returns whether the last output of the stopped node {@code nodeId} reports EIO or ENOSPC. */
+    boolean hasHaltedOnIoError(String nodeId) throws IOException {
+        return hasHaltReport(
+                nodeId, line -> line.contains("Input/output error") || line.contains("No space left on device"));
+    }
+
+    /** Tests the lines from the reason of the halt on, because earlier ones can report errors that the node survived. */
+    private boolean hasHaltReport(String nodeId, Predicate<String> isCause) throws IOException {
         List<String> lines = Files.readAllLines(cluster.getDirectory().resolve("logs/node-" + nodeId + ".log"));
-        return lines.reversed().stream()
-                .limit(MAX_HALT_REPORT_LINE_COUNT)
-                .anyMatch(line -> line.endsWith(".segment is corrupt"));
+        return lines.stream()
+                .skip(Math.max(0, lines.size() - MAX_HALT_REPORT_LINE_COUNT))
+                .dropWhile(line -> !line.contains("stopping the node: "))
+                .anyMatch(isCause);
     }
 
     /** Returns the lines of all nodes' logs that report an invalid commit, which stops no node. */
@@ -230,8 +252,8 @@ public final class FaultyCluster implements AutoCloseable {
                 syscalls.failSyncs(node.requirePid(), random.nextBoolean() ? EIO : ENOSPC);
                 yield syscalls::clearFault;
             }
-            case FULL_DISK -> {
-                syscalls.fillDisks(node.requirePid(), random.nextBoolean() ? ENOSPC : 0);
+            case FAILED_WRITE, FULL_DISK -> {
+                syscalls.fillDisks(node.requirePid(), kind == FaultKind.FAILED_WRITE ? ENOSPC : 0);
                 yield syscalls::clearFault;
             }
             case FULL_CLUSTER -> {

@@ -27,6 +27,9 @@ record SyscallFaults(Path directory) {
         Subprocess.runCommand("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), source.toString(), "-ldl");
         clearFault();
         return Map.of(
+                // The messages of the injected errors must not be translated.
+                "LC_ALL",
+                "C.UTF-8",
                 "LD_PRELOAD",
                 library.toString(),
                 "TIDEMARK_FAULT_FILE",

@@ -32,6 +32,9 @@ final class HistoryLoad {
     /** At a low rate, fewer sweeps leave a small machine enough time for the small operations. */
     private static final int MIN_OPERATIONS_PER_SWEEP = 1500;
 
+    private static final double MAX_LOCK_PROBES_PER_SECOND = 10;
+    private static final int MIN_OPERATIONS_PER_LOCK_PROBE = 50;
+
     private final HistoryRun run;
     private final SplittableRandom seeds;
     private final TaskGroup tasks = new TaskGroup();
@@ -50,6 +53,7 @@ final class HistoryLoad {
     void createSchema() throws SQLException {
         try (RetryingClient client = run.database().openBulkClient()) {
             client.executeAll(HistorySchema.getCreateStatements(HistorySchema.MATERIALIZED_VIEW));
+            client.executeAll(LockProbe.CREATE_STATEMENTS);
         }
         try (HistorySession session = new HistorySession(run, Recovery.REQUEST_LOOK_UP, List.of(), seeds.split())) {
             for (Sql write : HistorySchema.getInitialWrites()) {
@@ -101,6 +105,9 @@ final class HistoryLoad {
                 }
             });
         }
+        if (options.hasFeature(Feature.FOR_UPDATE)) {
+            startLockProbe(Math.min(MAX_LOCK_PROBES_PER_SECOND, ratePerSecond / MIN_OPERATIONS_PER_LOCK_PROBE));
+        }
         if (options.hasFeature(Feature.INTERRUPTION)) {
             startSession(true, Recovery.REQUEST_LOOK_UP, 10 * sweepRate, OperationGenerator::drawBatchTransaction);
         }
@@ -111,6 +118,17 @@ final class HistoryLoad {
 
     private boolean isRunning() {
         return stopSignal.getCount() > 0;
+    }
+
+    private void startLockProbe(double ratePerSecond) {
+        RandomGenerator random = seeds.split();
+        tasks.startTask(() -> {
+            try (LockProbe probe = new LockProbe(run, random)) {
+                do {
+                    probe.runRound();
+                } while (!stopSignal.await((long) (1e9 / ratePerSecond), TimeUnit.NANOSECONDS));
+            }
+        });
     }
 
     private void startSchemaChanger(SchemaTask task) {

@@ -3,7 +3,9 @@ package dev.tidemark.workload.history;
 import com.google.common.collect.Maps;
 import dev.tidemark.workload.client.ClusterUrl;
 import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.fault.FullDiskPeriod;
 import dev.tidemark.workload.fault.StallMonitor;
 import dev.tidemark.workload.load.LatencySummary;
 import dev.tidemark.workload.load.Violations;
@@ -18,6 +20,7 @@ import java.util.concurrent.DelayQueue;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the sessions of one history run share. Thread-safe.
@@ -37,8 +40,11 @@ record HistoryRun(
         DelayQueue<ResolvedRequest> resolvedRequests,
         Violations violations,
         StallMonitor stalls,
+        FullDiskPeriod fullDisks,
         Map<String, Long> counts,
         Map<String, Histogram> latencies) {
+    static final String DISK_FULL = "53100";
+
     private static final String OTHER_USER = "history_other_user";
 
     /** Creates {@link #OTHER_USER} if the options need it. */
@@ -62,6 +68,7 @@ record HistoryRun(
                 new DelayQueue<>(),
                 new Violations(),
                 new StallMonitor(),
+                new FullDiskPeriod(),
                 new ConcurrentHashMap<>(),
                 new ConcurrentHashMap<>());
     }
@@ -82,6 +89,25 @@ record HistoryRun(
         latencies
                 .computeIfAbsent(label, _ -> new ConcurrentHistogram(2))
                 .recordValue(TimeUnit.MICROSECONDS.convert(latency));
+    }
+
+    /** Reports {@code error}, which {@code request} has just received, if it is a 53100 that no fault explains. */
+    void checkDiskRefusal(@Nullable SQLException error, long sendNanos, Object request) {
+        if (error != null
+                && DISK_FULL.equals(error.getSQLState())
+                && !fullDisks.explainsRefusal(
+                        sendNanos, String.valueOf(error.getMessage()).contains("temporary file"))) {
+            violations.report("unexpected_error", "%s: %s", ErrorClass.describeError(error), request);
+        }
+    }
+
+    /** As {@link #checkDiskRefusal}, also for the errors that savepoints rolled back, whose messages are not kept. */
+    void checkDiskRefusals(Reply reply, long sendNanos, Object request) {
+        checkDiskRefusal(reply.error(), sendNanos, request);
+        if (reply.results().stream().map(Statements::getEnding).anyMatch(DISK_FULL::equals)
+                && !fullDisks.explainsRefusal(sendNanos, true)) {
+            violations.report("unexpected_error", "%s after a savepoint: %s", DISK_FULL, request);
+        }
     }
 
     void countEnding(String label, String ending) {

@@ -146,9 +146,11 @@ final class HistorySession implements AutoCloseable {
 
         private Reply sendOn(HistoryConnection target) {
             // The commit of an interrupted transaction cannot be replayed without its results.
-            return outlivesTimeout && operation.kind() != Kind.INTERRUPTED_COMMIT
+            Reply reply = outlivesTimeout && operation.kind() != Kind.INTERRUPTED_COMMIT
                     ? target.sendWithoutClosing(submission, lateReplies)
                     : target.sendSubmission(submission);
+            run.checkDiskRefusals(reply, sendNanos, this);
+            return reply;
         }
 
         /** A submission that is still running when its request is resolved must commit nothing more. */
@@ -255,7 +257,7 @@ final class HistorySession implements AutoCloseable {
         Multiset<String> endings = TreeMultiset.create();
         while (!sendOperation(operation)) {
             // Full disks are no conflict. The recovery from that fault checks that the refusals end.
-            if (isAnswered || operation.kind().isStepwise() || lastEnding.equals("53100")) {
+            if (isAnswered || operation.kind().isStepwise() || lastEnding.equals(HistoryRun.DISK_FULL)) {
                 return false;
             }
             endings.add(lastEnding);

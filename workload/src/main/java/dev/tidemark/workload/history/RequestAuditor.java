@@ -192,11 +192,13 @@ final class RequestAuditor implements AutoCloseable {
     private Reply sendOperation(String label, Database database, ResolvedRequest request, Operation operation)
             throws SQLException {
         HistoryConnection connection = connectToGateway(database, request);
-        lockAttempt = run.lockAttempts().beginAttempt(operation.getStatements(), System.nanoTime());
+        long sendNanos = System.nanoTime();
+        lockAttempt = run.lockAttempts().beginAttempt(operation.getStatements(), sendNanos);
         Reply reply = connection.sendSubmission(request.submission().replaceOperation(operation));
         if (lockAttempt != null) {
             lockAttempt.recordReply(reply);
         }
+        run.checkDiskRefusals(reply, sendNanos, operation);
         run.countEnding(getLabel(label, request), reply.getEnding());
         return reply;
     }

@@ -62,7 +62,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KINDS",
             description =
-                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, absent_replica, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, slow_node, failed_disk, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage, and with --zones kill_zone, long_zone_outage.")
+                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, absent_replica, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, slow_node, failed_disk, failed_write, full_disk, full_cluster, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage, and with --zones kill_zone, long_zone_outage.")
     @Nullable
     String faultNames;
 
@@ -225,6 +225,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
                                 common.seed,
                                 run.options().getLongFaultDuration(),
                                 run.stalls(),
+                                run.fullDisks(),
                                 run.violations())
                         .injectFaultsWhile(running);
             }

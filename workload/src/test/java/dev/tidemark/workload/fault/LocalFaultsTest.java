@@ -32,6 +32,22 @@ class LocalFaultsTest {
     }
 
     @Test
+    void explainsRefusalsOnlyFromTheInjectionUntilShortlyAfterTheRecovery() {
+        FullDiskPeriod period = new FullDiskPeriod();
+        period.recordInjection(FaultKind.KILL);
+        assertThat(period.explainsRefusal(5, true)).isFalse();
+        period.recordInjection(FaultKind.FULL_DISK);
+        assertThat(period.explainsRefusal(5, true)).isTrue();
+        assertThat(period.explainsRefusal(5, false)).isFalse();
+        period.recordInjection(FaultKind.FULL_CLUSTER);
+        assertThat(period.explainsRefusal(5, false)).isTrue();
+        period.recordRecovery(FaultKind.FULL_CLUSTER, 0);
+        assertThat(period.explainsRefusal(5, false)).isTrue();
+        assertThat(period.explainsRefusal(FullDiskPeriod.MAX_REPORT_DELAY.toNanos(), false))
+                .isFalse();
+    }
+
+    @Test
     void corruptsFileContents() throws IOException {
         Path file = Files.writeString(directory.resolve("data"), "original");
         Path sibling = Files.writeString(directory.resolve("sibling"), "original");

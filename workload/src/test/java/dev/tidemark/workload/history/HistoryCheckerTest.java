@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,6 +190,21 @@ class HistoryCheckerTest {
                 new Reply(List.of(), new SQLException("locked", "55P03"), List.of(), 0, 0, 20, HoldInterval.NONE));
 
         assertThat(nowait.explainsNowaitError()).isEqualTo(isExcused);
+    }
+
+    @Test
+    void probeAcceptsALostLeaseButNoSkipOfAnUnlockedRow() {
+        List<Long> ids = List.of(1L, 2L, 3L, 4L);
+        assertThat(Stream.<List<Long>>of(
+                                List.of(1L, 3L),
+                                List.of(1L, 2L),
+                                List.of(1L, 4L),
+                                List.of(3L, 4L),
+                                List.of(1L),
+                                List.of(),
+                                List.of(1L, 3L, 4L))
+                        .filter(claimedIds -> LockProbe.isValidClaim(ids, List.of(2L), 2, claimedIds)))
+                .containsExactly(List.of(1L, 3L), List.of(1L, 2L));
     }
 
     @Test
