@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * depend only on the request and the data, never on a clock. Used by one thread.
  */
 public final class WorkBudget {
-    private static final ScopedValue<WorkBudget> CURRENT = ScopedValue.newInstance();
+    private static final ScopedValue<@Nullable WorkBudget> CURRENT = ScopedValue.newInstance();
 
     private final long initialSteps;
     private long remainingSteps;
@@ -27,14 +27,19 @@ public final class WorkBudget {
 
     /** Returns whether the calling thread is inside {@link #run}. */
     public static boolean isActive() {
-        return CURRENT.isBound();
+        return CURRENT.isBound() && CURRENT.get() != null;
     }
 
     /** Charges the budget of the innermost {@link #run} on the calling thread, if there is one. */
     public static void chargeActive(long stepCount) {
-        if (CURRENT.isBound()) {
-            CURRENT.get().chargeSteps(stepCount);
+        if (CURRENT.isBound() && CURRENT.get() instanceof WorkBudget budget) {
+            budget.chargeSteps(stepCount);
         }
+    }
+
+    /** Calls {@code work} without an active budget. */
+    public static <T> T runWithoutBudget(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, null).call(work::get);
     }
 
     /** Calls {@code work} with this as the active budget. */

@@ -32,6 +32,7 @@ public final class ExecutablePlan {
     private final Set<Integer> sequenceIds;
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
+    private final @Nullable RowShape rowShape;
     private final boolean callsSleep;
     private final boolean deterministic;
     private final boolean singleScanQuery;
@@ -54,6 +55,9 @@ public final class ExecutablePlan {
         sequenceIds = Plans.collectSequenceIds(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
         writeStrategy = WriteStrategy.choose(plan, dataflow);
+        rowShape = plan instanceof StatementPlan.Write write && targetTable != null
+                ? RowShape.find(write, targetTable, writeStrategy)
+                : null;
         callsSleep = Plans.callsSleep(plan.source());
         deterministic = !callsSleep
                 && settingNames.isEmpty()
@@ -106,6 +110,11 @@ public final class ExecutablePlan {
 
     public WriteStrategy getWriteStrategy() {
         return writeStrategy;
+    }
+
+    /** Returns null unless the statement is a write that can be folded by row. */
+    public @Nullable RowShape getRowShape() {
+        return rowShape;
     }
 
     /** Returns whether the statement calls {@code pg_sleep}, which only its session may do. */

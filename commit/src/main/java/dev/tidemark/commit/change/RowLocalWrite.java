@@ -7,7 +7,6 @@ import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ConstantFolder;
-import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import java.util.List;
@@ -36,8 +35,10 @@ public record RowLocalWrite(List<Step> steps, TableDefinition target, int minRef
     /** Returns a function from a scanned row to the output row of {@code steps}, which is null if a filter rejects it. */
     static Evaluator compileSteps(List<Step> steps) {
         Step[] stepArray = steps.toArray(Step[]::new);
-        Evaluator[] evaluators = ExpressionCompiler.compileAll(
-                steps.stream().map(Step::expression).toList());
+        Evaluator[] evaluators = steps.stream()
+                .map(Step::expression)
+                .map(PrepaidEvaluator::compile)
+                .toArray(Evaluator[]::new);
         return (input, context) -> {
             Row row = input;
             for (int index = 0; index < evaluators.length; index++) {
@@ -53,24 +54,29 @@ public record RowLocalWrite(List<Step> steps, TableDefinition target, int minRef
 
     /** Adds the operators of {@code plan} to {@code steps} and returns its scan, or null if it has another shape. */
     static Plan.@Nullable Scan collectSteps(Plan plan, List<Step> steps) {
+        if (!(collectUpperSteps(plan, steps) instanceof Plan.Scan scan)) {
+            return null;
+        }
+        Expression filter = LinearPlan.collapse(scan).getFilter();
+        if (filter != null) {
+            steps.addFirst(new Step(filter, true));
+        }
+        return scan;
+    }
+
+    /** Adds the filters and projections at the top of {@code plan} to the front of {@code steps}, and returns their input. */
+    static Plan collectUpperSteps(Plan plan, List<Step> steps) {
         switch (plan) {
-            case Plan.Scan scan -> {
-                Expression filter = LinearPlan.collapse(scan).getFilter();
-                if (filter != null) {
-                    steps.addFirst(new Step(filter, true));
-                }
-                return scan;
-            }
             case Plan.Filter filter -> {
                 steps.addFirst(new Step(filter.predicate(), true));
-                return collectSteps(filter.input(), steps);
+                return collectUpperSteps(filter.input(), steps);
             }
             case Plan.Project project -> {
                 steps.addFirst(new Step(new Expression.Tuple(project.expressions(), SqlType.RECORD), false));
-                return collectSteps(project.input(), steps);
+                return collectUpperSteps(project.input(), steps);
             }
             default -> {
-                return null;
+                return plan;
             }
         }
     }

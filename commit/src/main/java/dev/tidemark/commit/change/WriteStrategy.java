@@ -15,7 +15,7 @@ import java.util.List;
  * <ul>
  *   <li>{@link Linear}: the sequencer corrects a staged change set from the new updates alone.
  *   <li>{@link RowLocal}: workers evaluate the scan, with a {@link ChunkEncoder}.
- *   <li>{@link InPlace}: single rows are evaluated without a dataflow, with an {@link InPlacePlan}.
+ *   <li>{@link InPlace}: single rows are evaluated without a dataflow, with a {@link RowPlan}.
  * </ul>
  */
 public sealed interface WriteStrategy {

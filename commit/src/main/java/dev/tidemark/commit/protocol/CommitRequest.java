@@ -16,6 +16,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,7 @@ public record CommitRequest(
         }
     }
 
-    /** The only read of a query, or of a statement that has an {@link InPlacePlan} and whose effect changes no key. */
+    /** The scan of a query, or of a statement that has a {@code RowShape} and whose effect changes no chosen key. */
     public sealed interface Selection {
         int tableId();
 
@@ -122,6 +123,14 @@ public record CommitRequest(
         /** Any rows. The effect has exactly one change per counted row, in the order of its result rows. */
         @Tag(0xC5540ECB)
         record ByCondition(int tableId, KeyCondition condition) implements Selection {}
+
+        /** The row with one primary key, which has passed its guards and has a change. No earlier statement writes their tables. */
+        @Tag(0x5B1D7C42)
+        record Guarded(int tableId, Bytes key, Set<Integer> guardTableIds) implements Selection {}
+
+        /** The rows that an INSERT copies. No earlier statement writes their table, and no later one reads the copies. */
+        @Tag(0x2E90A6F3)
+        record Copied(int tableId, KeyCondition condition) implements Selection {}
     }
 
     /**

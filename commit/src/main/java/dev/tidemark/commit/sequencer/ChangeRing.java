@@ -67,6 +67,11 @@ final class ChangeRing {
     private long nextSequence = NONE + 1;
     private long dataEnd;
 
+    /** What {@link #listener} last learned. It need not learn of each row of a statement. */
+    private int evictedTableId;
+
+    private long evictedTimestamp = Long.MIN_VALUE;
+
     /** Learns of the changes that the ring no longer holds. */
     interface EvictionListener {
         void recordEviction(int tableId, long timestamp);
@@ -236,8 +241,12 @@ final class ChangeRing {
             if (nextSequence - oldestSequence <= slotMask && dataEnd - slots[oldestSlot + DATA_POSITION] <= LAP) {
                 break;
             }
-            listener.recordEviction(
-                    (int) (slots[oldestSlot + IDENTITY] >>> Integer.SIZE), slots[oldestSlot + TIMESTAMP]);
+            int oldestTableId = (int) (slots[oldestSlot + IDENTITY] >>> Integer.SIZE);
+            if (oldestTableId != evictedTableId || slots[oldestSlot + TIMESTAMP] != evictedTimestamp) {
+                evictedTableId = oldestTableId;
+                evictedTimestamp = slots[oldestSlot + TIMESTAMP];
+                listener.recordEviction(evictedTableId, evictedTimestamp);
+            }
             oldestSequence++;
         }
         int slot = getSlot(nextSequence);

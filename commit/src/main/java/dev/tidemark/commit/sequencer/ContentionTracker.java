@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Counts conflicts per row, for operators. The sequencer's thread records, and any thread may read. */
+/** Counts conflicts per row, for operators. Thread-safe. */
 final class ContentionTracker {
     private static final int MAX_KEY_COUNT = 4096;
 
@@ -24,7 +24,18 @@ final class ContentionTracker {
     private final Map<Key, Counter> counters = new ConcurrentHashMap<>();
     private long keyBytes;
 
-    private record Key(int tableId, Bytes primaryKey) {}
+    /** Every fold looks one up, and the derived methods of a record are slower. */
+    private record Key(int tableId, Bytes primaryKey) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && tableId == key.tableId && primaryKey.equals(key.primaryKey);
+        }
+
+        @Override
+        public int hashCode() {
+            return tableId + primaryKey.hashCode();
+        }
+    }
 
     /** {@code values} are those of the primary key. */
     private record Counter(Row values, AtomicLong count) {}
@@ -32,22 +43,25 @@ final class ContentionTracker {
     /** Counts a conflict on the row with {@code primaryKey}, of which {@code row} is any version. */
     void recordConflict(TableDefinition table, Bytes primaryKey, Row row) {
         Key key = new Key(table.id(), primaryKey);
-        Counter counter = counters.get(key);
-        if (counter != null) {
+        if (counters.get(key) instanceof Counter counter) {
             counter.count().incrementAndGet();
-            return;
+        } else {
+            addKey(key, table, row);
         }
+    }
+
+    private synchronized void addKey(Key key, TableDefinition table, Row row) {
         while (counters.size() >= MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES) {
             halveCounts();
         }
-        keyBytes += primaryKey.getLength();
+        keyBytes += key.primaryKey().getLength();
         @Nullable Object[] values = new Object[table.primaryKey().size()];
         Arrays.setAll(values, index -> row.get(table.primaryKey().get(index)));
         counters.put(key, new Counter(Row.of(values), new AtomicLong(1)));
     }
 
     /** Halves every count, so that old conflicts fade. */
-    void halveCounts() {
+    synchronized void halveCounts() {
         counters.values().removeIf(counter -> counter.count().updateAndGet(value -> value / 2) == 0);
         keyBytes = counters.keySet().stream()
                 .mapToLong(key -> key.primaryKey().getLength())

@@ -17,7 +17,6 @@ import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ChunkData;
-import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
@@ -189,7 +188,9 @@ final class FoldEvaluator {
     }
 
     private boolean mayHaveChanged(CommitRequest request, WorkBudget scanBudget) {
-        return request.reads().carried().mayHaveChanged(new TailFilter(tail, request.readTimestamp(), scanBudget));
+        return request.reads()
+                .carried()
+                .mayHaveChanged(new TailFilter(tail, request.readTimestamp(), scanBudget, _ -> true));
     }
 
     private void recordConflict(TableDefinition table, List<Update> updates) {
@@ -407,23 +408,5 @@ final class FoldEvaluator {
         Effect effect = new Effect(
                 List.of(), new StatementOutput(rowCount, Cursors.consolidate(rows), false, plan.getResultTypeHash()));
         return new Result(List.of(EncodedEffect.encode(effect)), null, corrections.copyChunks(), host.getUpdateCount());
-    }
-
-    private record TailFilter(Tail tail, long afterTimestamp, WorkBudget scanBudget)
-            implements CarriedReads.ChangeFilter {
-        @Override
-        public boolean mayHaveChangedTable(int tableId) {
-            return tail.mayHaveChangedTable(tableId, afterTimestamp);
-        }
-
-        @Override
-        public boolean mayHaveChangedKeys(int tableId, int[] hashes) {
-            return tail.mayHaveChangedKeys(tableId, hashes, afterTimestamp);
-        }
-
-        @Override
-        public boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes) {
-            return tail.mayHaveChangedColumns(tableId, columns, hashes, afterTimestamp, scanBudget);
-        }
     }
 }

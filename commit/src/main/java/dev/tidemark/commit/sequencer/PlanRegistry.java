@@ -4,17 +4,18 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.change.ExecutablePlan;
-import dev.tidemark.commit.change.InPlacePlan;
 import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.RowPlan;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The plans that gateways have sent, by digest. A plan is compiled when a fold first needs it. */
+/** The plans that gateways have sent, by digest. A plan is compiled when a fold first needs it. Thread-safe. */
 final class PlanRegistry {
     private static final int MAX_PLAN_BYTES = 4 << 20;
     private static final int PLAN_BYTES_PER_STEP = 2;
@@ -29,10 +30,10 @@ final class PlanRegistry {
             .build();
 
     void registerAll(Map<PlanDigest, Bytes> plans) {
-        plans.forEach((digest, encoded) -> entries.asMap().putIfAbsent(digest, new Entry(encoded)));
+        plans.forEach((digest, encoded) -> entries.asMap().putIfAbsent(digest, new Entry(encoded, null)));
     }
 
-    /** Returns the plan as a gateway sent it, or null if it is unknown. Any thread may call this method. */
+    /** Returns the plan as a gateway sent it, or null if it is unknown. */
     @Nullable
     Bytes findEncoded(PlanDigest digest) {
         Entry entry = entries.getIfPresent(digest);
@@ -41,22 +42,25 @@ final class PlanRegistry {
 
     /** Returns a plan of {@code request}. Throws {@link TooLargeException} if it is unknown: the next attempt carries it. */
     ExecutablePlan getPlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
-        return getCompiledEntry(digest, request, catalog).getPlan(catalog);
+        return getCompiled(digest, request, catalog).plan();
     }
 
-    /** The same for a plan whose strategy is {@code InPlace}. */
-    InPlacePlan getInPlacePlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
-        return getCompiledEntry(digest, request, catalog).getInPlacePlan(catalog);
+    /** The same for a plan that has a {@code RowShape}. */
+    RowPlan getRowPlan(PlanDigest digest, CommitRequest request, Catalog catalog) {
+        return Objects.requireNonNull(getCompiled(digest, request, catalog).rowPlan());
     }
 
-    private Entry getCompiledEntry(PlanDigest digest, CommitRequest request, Catalog catalog) {
+    private Compiled getCompiled(PlanDigest digest, CommitRequest request, Catalog catalog) {
         Entry entry = getEntry(digest, request);
-        if (entry.plan == null) {
-            entry.getPlan(catalog);
-            // The cache weighs an entry only when it is written.
-            entries.asMap().replace(digest, entry, entry);
+        if (entry.compiled() instanceof Compiled compiled && compiled.catalogVersion() == catalog.version()) {
+            return compiled;
         }
-        return entry;
+        WorkBudget.chargeActive(entry.encoded().getLength() / PLAN_BYTES_PER_STEP);
+        ExecutablePlan plan = ExecutablePlan.decode(entry.encoded(), catalog);
+        Compiled compiled =
+                new Compiled(catalog.version(), plan, plan.getRowShape() == null ? null : new RowPlan(plan));
+        entries.asMap().computeIfPresent(digest, (_, _) -> new Entry(entry.encoded(), compiled));
+        return compiled;
     }
 
     private Entry getEntry(PlanDigest digest, CommitRequest request) {
@@ -69,40 +73,18 @@ final class PlanRegistry {
         if (encoded == null) {
             throw new TooLargeException();
         }
-        return new Entry(encoded);
+        return new Entry(encoded, null);
     }
 
-    private static final class Entry {
-        private final Bytes encoded;
-        private long catalogVersion;
-        private @Nullable ExecutablePlan plan;
-        private @Nullable InPlacePlan inPlacePlan;
+    private record Compiled(
+            long catalogVersion,
+            ExecutablePlan plan,
+            @Nullable RowPlan rowPlan) {}
 
-        Entry(Bytes encoded) {
-            this.encoded = encoded;
-        }
-
+    private record Entry(Bytes encoded, @Nullable Compiled compiled) {
         int getWeight() {
-            long compiledBytes = plan == null ? 0 : plan.getHeapBytes();
+            long compiledBytes = compiled == null ? 0 : compiled.plan().getHeapBytes();
             return Ints.saturatedCast(Math.max(encoded.getLength(), compiledBytes / COMPILED_BYTES_PER_WEIGHT));
-        }
-
-        ExecutablePlan getPlan(Catalog catalog) {
-            if (plan == null || catalogVersion != catalog.version()) {
-                WorkBudget.chargeActive(encoded.getLength() / PLAN_BYTES_PER_STEP);
-                plan = ExecutablePlan.decode(encoded, catalog);
-                inPlacePlan = null;
-                catalogVersion = catalog.version();
-            }
-            return plan;
-        }
-
-        InPlacePlan getInPlacePlan(Catalog catalog) {
-            ExecutablePlan current = getPlan(catalog);
-            if (inPlacePlan == null) {
-                inPlacePlan = InPlacePlan.compile(current);
-            }
-            return inPlacePlan;
         }
     }
 }

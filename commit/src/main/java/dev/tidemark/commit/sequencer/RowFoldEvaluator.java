@@ -1,13 +1,12 @@
 package dev.tidemark.commit.sequencer;
 
+import com.google.common.hash.Hashing;
 import dev.tidemark.commit.change.EffectBuilder;
-import dev.tidemark.commit.change.InPlacePlan;
-import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.change.RequestLimits;
-import dev.tidemark.commit.change.ResultDigest;
-import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.change.RowPlan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
+import dev.tidemark.commit.change.WriteExpansion;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
@@ -21,10 +20,10 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -78,12 +77,43 @@ final class RowFoldEvaluator {
         this.budgets = budgets;
     }
 
-    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, is discarded and has a stale row, or gives another result than its client received. */
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, has a guard that may have changed, is discarded and has a stale row, or gives another result than its client received. */
     FoldEvaluator.@Nullable Result foldRows() {
-        List<EncodedEffect> effects = new ArrayList<>(request.statements().size());
-        for (StatementRequest statement : request.statements()) {
-            EncodedEffect effect = foldStatement(
-                    statement, effects.size() + 1 < request.statements().size());
+        @Nullable StatementPatch[] patches = computePatches();
+        return patches == null ? null : applyPatches(request, patches, updateCount);
+    }
+
+    /** Returns the patch of each statement, which is null if it is unchanged; or null if they must be evaluated as a whole. */
+    private @Nullable StatementPatch @Nullable [] computePatches() {
+        @Nullable
+        StatementPatch[] patches = new StatementPatch[request.statements().size()];
+        try {
+            for (int index = 0; index < patches.length; index++) {
+                StatementRequest statement = request.statements().get(index);
+                Selection selection = statement.selection();
+                if (selection == null ? mayInsertStaleKey(getEffect(statement)) : !isAnswerable(selection)) {
+                    return null;
+                }
+                List<StaleRow> staleRows = selection == null ? List.of() : findStaleRows(selection);
+                if (!staleRows.isEmpty()) {
+                    patches[index] = foldStatement(statement, staleRows, index + 1 < patches.length);
+                    if (patches[index] == null) {
+                        return null;
+                    }
+                }
+            }
+        } catch (SqlException e) {
+            return null;
+        }
+        return patches;
+    }
+
+    private static FoldEvaluator.@Nullable Result applyPatches(
+            CommitRequest request, @Nullable StatementPatch[] patches, long updateCount) {
+        List<EncodedEffect> effects = new ArrayList<>(patches.length);
+        for (StatementPatch patch : patches) {
+            EncodedEffect effect =
+                    patch == null ? getEffect(request.statements().get(effects.size())) : patch.createEffect();
             if (effect == null) {
                 return null;
             }
@@ -92,39 +122,44 @@ final class RowFoldEvaluator {
         return new FoldEvaluator.Result(effects, null, List.of(), updateCount);
     }
 
-    private @Nullable EncodedEffect foldStatement(StatementRequest statement, boolean hasSuccessor) {
-        EncodedEffect effect = Objects.requireNonNull(statement.effect());
-        Selection selection = statement.selection();
-        if (selection == null) {
-            return mayInsertStaleKey(effect) ? null : effect;
-        }
+    /** Returns whether the tail holds all changes of the scanned table, and none that a guard has read. */
+    private boolean isAnswerable(Selection selection) {
         if (tail.lacksAnyChange(selection.tableId(), request.readTimestamp())) {
-            return null;
+            return false;
         }
-        List<StaleRow> staleRows = findStaleRows(selection);
-        if (staleRows.isEmpty()) {
-            return effect;
-        }
+        return !(selection instanceof Selection.Guarded guarded)
+                || !request.reads()
+                        .carried()
+                        .mayHaveChanged(new TailFilter(
+                                tail, request.readTimestamp(), budgets.scan(), guarded.guardTableIds()::contains));
+    }
+
+    private @Nullable StatementPatch foldStatement(
+            StatementRequest statement, List<StaleRow> staleRows, boolean hasSuccessor) {
         if (statement.isDiscarded()) {
             return null;
         }
         budgets.chargeRows(staleRows.size());
         Program program = Program.decode(Objects.requireNonNull(statement.program()));
-        InPlacePlan plan = plans.getInPlacePlan(program.plan(), request, catalog);
-        StatementFold fold = new StatementFold(plan, program.context());
-        if (selection instanceof Selection.ByCondition) {
-            fold.retainCurrentRows(effect);
+        RowPlan plan = plans.getRowPlan(program.plan(), request, catalog);
+        StatementFold fold = new StatementFold(statement, plan, program.context());
+        if (statement.selection() instanceof Selection.Copied copied) {
+            staleRows.forEach(stale -> fold.replaceCopy(stale, copied));
+            return fold.patch;
         }
-        try {
-            for (StaleRow stale : staleRows) {
-                if (!fold.evaluateRow(stale, hasSuccessor)) {
-                    return null;
-                }
+        if (statement.selection() instanceof Selection.ByCondition) {
+            fold.removeStaleChanges();
+        }
+        for (StaleRow stale : staleRows) {
+            if (!fold.passesGuards(stale) || !fold.evaluateRow(stale, hasSuccessor)) {
+                return null;
             }
-            return fold.createEffect(statement.received());
-        } catch (SqlException e) {
-            return null;
         }
+        return fold.patch;
+    }
+
+    private static EncodedEffect getEffect(StatementRequest statement) {
+        return Objects.requireNonNull(statement.effect());
     }
 
     private boolean mayInsertStaleKey(EncodedEffect effect) {
@@ -140,12 +175,16 @@ final class RowFoldEvaluator {
     private List<StaleRow> findStaleRows(Selection selection) {
         int tableId = selection.tableId();
         return switch (selection) {
-            case Selection.ByKey(int _, Bytes key) -> {
-                StaleRow stale = findStaleRow(tableId, key, KeyCondition.ALL);
-                yield stale == null ? List.of() : List.of(stale);
-            }
+            case Selection.ByKey(int _, Bytes key) -> findStaleRows(tableId, key);
+            case Selection.Guarded(int _, Bytes key, Set<Integer> _) -> findStaleRows(tableId, key);
             case Selection.ByCondition(int _, KeyCondition condition) -> findStaleRows(tableId, condition);
+            case Selection.Copied(int _, KeyCondition condition) -> findStaleRows(tableId, condition);
         };
+    }
+
+    private List<StaleRow> findStaleRows(int tableId, Bytes key) {
+        StaleRow stale = findStaleRow(tableId, key, KeyCondition.ALL);
+        return stale == null ? List.of() : List.of(stale);
     }
 
     private List<StaleRow> findStaleRows(int tableId, KeyCondition condition) {
@@ -189,40 +228,43 @@ final class RowFoldEvaluator {
         return Objects.requireNonNullElseGet(change.readOldRow(), () -> Objects.requireNonNull(change.readNewRow()));
     }
 
-    /** Computes the new effect of one statement. */
+    /** Computes the patch of one statement. */
     private final class StatementFold {
-        private final InPlacePlan plan;
+        private final StatementRequest statement;
+        private final RowPlan plan;
         private final StatementContext context;
+        private final StatementPatch patch;
         private final EffectBuilder builder;
-        private final ByteWriter changes = new ByteWriter(256);
-        private final List<Update> resultRows = new ArrayList<>(1);
 
         /** Those of the row that is being evaluated. */
         private final List<TableUpdate> updates = new ArrayList<>(2);
 
-        private long retainedRowCount;
-
-        StatementFold(InPlacePlan plan, StatementContext context) {
+        StatementFold(StatementRequest statement, RowPlan plan, StatementContext context) {
+            this.statement = statement;
             this.plan = plan;
             this.context = context;
-            builder = new EffectBuilder(plan.getTable(), this::addResultRow, updates::add);
+            patch = new StatementPatch(statement, plan);
+            builder = new EffectBuilder(plan.getTable(), (row, _) -> countBytes(row.getEncoded().length), updates::add);
         }
 
-        /** Copies the changes and the result rows that {@code effect} has for rows that are not stale. */
-        void retainCurrentRows(EncodedEffect effect) {
-            List<Update> previousRows = StatementOutput.decode(effect.output()).rows();
-            int index = 0;
-            for (ChangeCursor cursor = new ChangeCursor(effect.changes()); cursor.advance(); index++) {
-                if (tail.findNewestChange(
-                                cursor.getTableId(), cursor.getChange().readKey(), request.readTimestamp())
-                        == null) {
-                    cursor.copyWithHeader(changes);
-                    retainedRowCount++;
-                    if (!previousRows.isEmpty()) {
-                        resultRows.add(previousRows.get(index));
-                    }
+        void removeStaleChanges() {
+            int position = 0;
+            for (ChangeCursor cursor = new ChangeCursor(getEffect(statement).changes()); cursor.advance(); position++) {
+                if (tail.hasChange(cursor, request.readTimestamp())) {
+                    patch.removeChange(position);
                 }
             }
+        }
+
+        /** Returns false if the guards, which accepted the row that the gateway saw, must be evaluated again for {@code stale}. */
+        boolean passesGuards(StaleRow stale) {
+            if (!(statement.selection() instanceof Selection.Guarded) || stale.row() == null) {
+                return true;
+            }
+            ChangeCursor changes = new ChangeCursor(getEffect(statement).changes());
+            return changes.advance()
+                    && plan.hasEqualGuardInputs(
+                            Objects.requireNonNull(changes.getChange().readOldRow()), stale.row());
         }
 
         /** Returns false if the statement changes another key than that of {@code stale}, such as one of a unique constraint. */
@@ -231,8 +273,7 @@ final class RowFoldEvaluator {
             Row row = stale.row();
             Row output = row != null && stale.satisfiesCondition() ? plan.evaluateRow(row, context) : null;
             if (output != null) {
-                updates.clear();
-                builder.addOutput(output, 1);
+                addOutput(output);
                 for (TableUpdate update : updates) {
                     if (update.tableId() != tableId || !update.key().equals(stale.key())) {
                         return false;
@@ -240,9 +281,7 @@ final class RowFoldEvaluator {
                     row = update.diff() > 0 ? update.row() : null;
                 }
                 if (!Objects.equals(stale.row(), row)) {
-                    int startLength = changes.getLength();
-                    ChangeCursor.write(changes, tableId, new RowChange(stale.key(), stale.row(), row));
-                    countBytes(changes.getLength() - startLength);
+                    addChange(new RowChange(stale.key(), stale.row(), row));
                 }
             }
             if (hasSuccessor) {
@@ -251,23 +290,50 @@ final class RowFoldEvaluator {
             return true;
         }
 
-        /** Returns null if the result is not the {@code received} one. */
-        @Nullable
-        EncodedEffect createEffect(@Nullable ReceivedResult received) {
-            long rowCount = retainedRowCount + builder.getRowCount();
-            if (received != null
-                    && received.digest() != null
-                    && !received.digest().equals(ResultDigest.compute(rowCount, resultRows))) {
-                return null;
+        /** Replaces the copy of the version of {@code stale} at the read timestamp, if it has one, by that of its current version. */
+        void replaceCopy(StaleRow stale, Selection.Copied selection) {
+            Row previous = tail.findRowAt(selection.tableId(), stale.key(), request.readTimestamp());
+            // The gateway's ordinals are positive, and this one is as unlikely to repeat as the seed in the same row
+            // id.
+            long ordinal = Long.MIN_VALUE
+                    | Hashing.sipHash24(context.seed(), 0)
+                            .hashBytes(stale.key().getArray())
+                            .asLong();
+            Row previousCopy = previous != null && selection.condition().matches(previous)
+                    ? plan.evaluateCopy(previous, ordinal, context)
+                    : null;
+            Row currentCopy = stale.row() != null && stale.satisfiesCondition()
+                    ? plan.evaluateCopy(stale.row(), ordinal, context)
+                    : null;
+            if (previousCopy != null
+                    && currentCopy != null
+                    && getNewRow(previousCopy).equals(getNewRow(currentCopy))) {
+                return;
             }
-            return new EncodedEffect(
-                    Bytes.wrap(changes.toByteArray()),
-                    plan.createOutput(rowCount, resultRows).encode());
+            if (previousCopy != null) {
+                patch.removeCopy(getNewRow(previousCopy));
+            }
+            if (currentCopy != null) {
+                addOutput(currentCopy);
+                addChange(new RowChange(updates.getFirst().key(), null, getNewRow(currentCopy)));
+            }
         }
 
-        private void addResultRow(Row row, long diff) {
-            resultRows.add(new Update(row, diff));
-            countBytes(row.getEncoded().length);
+        private static Row getNewRow(Row output) {
+            return (Row) Objects.requireNonNull(output.get(StatementPlan.Write.NEW_ROW));
+        }
+
+        private void addOutput(Row output) {
+            updates.clear();
+            builder.addOutput(output, 1);
+            patch.addRow(WriteExpansion.findReturningRow(output));
+        }
+
+        private void addChange(RowChange change) {
+            ByteWriter changes = patch.getAddedChanges();
+            int startLength = changes.getLength();
+            ChangeCursor.write(changes, plan.getTable().id(), change);
+            countBytes(changes.getLength() - startLength);
         }
 
         private void countBytes(int byteCount) {

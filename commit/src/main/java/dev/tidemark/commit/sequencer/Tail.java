@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,7 @@ final class Tail {
         TableTail table = getTable(tableId);
         table.horizon = Math.max(table.horizon, timestamp);
         evictedTimestamp = Math.max(evictedTimestamp, timestamp);
-        if (table.boundedChanges.peekLast() instanceof BoundedChanges oldest
+        while (table.boundedChanges.peekLast() instanceof BoundedChanges oldest
                 && oldest.lastSequence() < ring.getOldestSequence()) {
             table.boundedChanges.removeLast();
         }
@@ -127,6 +128,7 @@ final class Tail {
      */
     void invalidateKeys(int tableId, long timestamp, KeyBounds bounds) {
         ArrayDeque<StagedCommit> commits = getTable(tableId).stagedCommits;
+        getTable(tableId).stagedTimestamp = timestamp;
         commits.addFirst(new StagedCommit(timestamp, bounds));
         if (commits.size() > MAX_STAGED_COMMIT_COUNT) {
             invalidateTable(tableId, commits.removeLast().timestamp());
@@ -181,6 +183,20 @@ final class Tail {
     EncodedChange findNewestChange(int tableId, Bytes key, long afterTimestamp) {
         long sequence = ring.findNewest(tableId, key, ring.findFirstSequenceAfter(afterTimestamp));
         return sequence == ChangeRing.NONE ? null : ring.getChange(sequence);
+    }
+
+    /** Returns whether it holds a change after {@code afterTimestamp} of the key of the current change of {@code changes}. */
+    boolean hasChange(ChangeCursor changes, long afterTimestamp) {
+        long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
+        return ring.containsHash(changes.getTableId(), changes.getKeyHash(), minSequence)
+                && ring.findNewest(changes.getTableId(), changes.getChange().readKey(), minSequence) != ChangeRing.NONE;
+    }
+
+    /** Returns the row at {@code timestamp} of {@code key}, or null if it was absent. The tail must hold all its later changes, and at least one. */
+    @Nullable
+    Row findRowAt(int tableId, Bytes key, long timestamp) {
+        return Objects.requireNonNull(ring.findChange(tableId, key, ring.findFirstSequenceAfter(timestamp)))
+                .oldRow();
     }
 
     /**
@@ -364,12 +380,15 @@ final class Tail {
         /** The tail holds every change after this timestamp, except those of {@link #stagedCommits}. */
         private long horizon;
 
+        /** That of the newest of {@link #stagedCommits}. */
+        private long stagedTimestamp = Long.MIN_VALUE;
+
         TableTail(long horizon) {
             this.horizon = horizon;
         }
 
         boolean lacksAnyChange(long afterTimestamp) {
-            return lacksChanges(afterTimestamp, _ -> true);
+            return afterTimestamp < Math.max(horizon, stagedTimestamp);
         }
 
         /** Returns whether a read, whose keys {@code overlapsRead} tests, may select a change that the tail does not hold. */

@@ -6,8 +6,6 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ResultBudget;
-import dev.tidemark.commit.change.TableChanges;
-import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.change.WriteStrategy;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
@@ -22,13 +20,10 @@ import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +43,7 @@ final class RequestBuilder {
             @Nullable RowLocks locks,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
-        List<@Nullable Selection> selections = findSelections(liveTransaction);
+        List<@Nullable Selection> selections = SelectionFinder.findSelections(liveTransaction);
         Folding folding = selections != null ? Folding.BY_ROW : chooseFolding(liveTransaction);
         int statementCount = liveTransaction.getSucceededCount() + (liveTransaction.getError() == null ? 0 : 1);
         List<StatementRequest> statements = new ArrayList<>(statementCount);
@@ -128,48 +123,6 @@ final class RequestBuilder {
 
         return new CommitRequest.Reads(
                 folding, CarriedReads.EMPTY, evaluator.collectStatementReads().toSpecs(), validated);
-    }
-
-    /** Returns the selection of each statement, which is null for a blind one, or null unless all can be folded by row. */
-    private static @Nullable List<@Nullable Selection> findSelections(LiveTransaction liveTransaction) {
-        if (!liveTransaction.isSmall() || liveTransaction.getError() != null) {
-            return null;
-        }
-        List<@Nullable Selection> selections = new ArrayList<>();
-        for (LiveStatement statement : liveTransaction.getStatements()) {
-            Selection selection =
-                    statement.readsTables() ? findSelection(statement, liveTransaction.getCatalog()) : null;
-            if (selection == null && statement.readsTables()) {
-                return null;
-            }
-            selections.add(selection);
-        }
-        return selections;
-    }
-
-    private static @Nullable Selection findSelection(LiveStatement statement, Catalog catalog) {
-        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
-        boolean isSingleScan = statement.isDiscarded() && plan.isSingleScanQuery();
-        if (!(plan.getWriteStrategy() instanceof WriteStrategy.InPlace || isSingleScan)
-                || statement.insertsKeys()
-                || statement.hasReceivedError()) {
-            return null;
-        }
-        List<TableChanges> changes = statement.getEffect().changes();
-        List<ReadSpec> reads = statement.getInitialReads();
-        // The changes of a second table are those of a unique constraint.
-        if (changes.size() > 1 || reads.size() != 1) {
-            return null;
-        }
-        TableDefinition table = catalog.getTable(reads.getFirst().tableId());
-        Set<Bytes> keys = Updates.findPrimaryKeys(reads.getFirst(), table);
-        if (keys != null && keys.size() == 1) {
-            return new Selection.ByKey(table.id(), keys.iterator().next());
-        }
-        int changeCount = changes.isEmpty() ? 0 : changes.getFirst().changes().size();
-        return changeCount == statement.getRowCount() || statement.isDiscarded()
-                ? new Selection.ByCondition(table.id(), reads.getFirst().condition())
-                : null;
     }
 
     private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded) {

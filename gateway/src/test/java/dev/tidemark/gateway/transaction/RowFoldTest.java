@@ -2,18 +2,24 @@ package dev.tidemark.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.protocol.CommitRequest.Selection;
+import dev.tidemark.commit.protocol.CommitRequest.StatementRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.StatementResult;
-import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,19 +46,55 @@ class RowFoldTest {
             "DELETE FROM %s WHERE branch = ? AND amount > ? RETURNING id",
             "INSERT INTO %s VALUES (?, ?, ?, NULL)");
 
+    /** Statements with guards and copies, and the writes that they depend on. */
+    private static final List<String> DEPENDENT_TEMPLATES = List.of(
+            "UPDATE %1$s t SET amount = amount + 1 WHERE id = ? AND NOT EXISTS (SELECT FROM %1$s_holds h WHERE h.target = t.id)",
+            "UPDATE %1$s t SET amount = amount + 1 WHERE id = ? AND amount < 2 * ? AND branch IN (SELECT target FROM %1$s_holds) RETURNING amount",
+            "DELETE FROM %1$s t WHERE id = ? AND NOT EXISTS (SELECT FROM %1$s_holds h WHERE h.target = t.id AND h.target + 2 < t.amount) RETURNING *",
+            "INSERT INTO %1$s_copies SELECT id, amount FROM %1$s WHERE branch = ? / 2",
+            "INSERT INTO %1$s_copies SELECT branch, 12 / (amount - 5) FROM %1$s WHERE id BETWEEN ? / 2 AND 5 AND amount < 2 * ?",
+            "INSERT INTO %1$s_copies SELECT source, amount + 1 FROM %1$s_copies WHERE source = ?",
+            "INSERT INTO %1$s_holds SELECT branch FROM %1$s WHERE id = ?",
+            "DELETE FROM %1$s_copies WHERE source = ? RETURNING amount",
+            "INSERT INTO %1$s_holds VALUES (?)",
+            "DELETE FROM %1$s_holds WHERE target = ?",
+            "UPDATE %s SET amount = amount + 1 WHERE id < ? + 2",
+            "UPDATE %s SET branch = ? WHERE id IN (?, ?, ?)",
+            "DELETE FROM %s WHERE id = ?",
+            "INSERT INTO %s VALUES (?, ?, ?, NULL) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount");
+
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Set<Class<?>> selectionTypes = new HashSet<>();
+    private List<String> templates = TEMPLATES;
+    private List<String> dependentSuffixes = List.of();
     private int foldedRoundCount;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void foldedStatementsEqualSerialOnes(boolean hasUniqueColumn) {
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        runSeeds(SEED_COUNT, hasUniqueColumn);
+    }
+
+    @Test
+    void foldedGuardsAndCopiesEqualSerialOnes() {
+        templates = DEPENDENT_TEMPLATES;
+        dependentSuffixes = List.of("_holds", "_copies");
+        runSeeds(SEED_COUNT, false);
+        assertThat(selectionTypes).contains(Selection.Guarded.class, Selection.Copied.class);
+    }
+
+    private void runSeeds(int seedCount, boolean hasUniqueColumn) {
+        for (long seed = 0; seed < seedCount; seed++) {
             SimulatedPlatform platform = new SimulatedPlatform(seed);
             SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+            cluster.setCommitListener(request -> request.statements().stream()
+                    .map(StatementRequest::selection)
+                    .filter(Objects::nonNull)
+                    .forEach(selection -> selectionTypes.add(selection.getClass())));
             platform.runInBackground(() -> runRounds(platform, cluster, hasUniqueColumn ? "_unique" : ""));
             platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
         }
-        assertThat(foldedRoundCount).isGreaterThan(SEED_COUNT * ROUND_COUNT / 3);
+        assertThat(foldedRoundCount).isGreaterThan(seedCount * ROUND_COUNT / 3);
     }
 
     private void runRounds(SimulatedPlatform platform, SimulatedCluster cluster, String suffix) {
@@ -66,6 +108,12 @@ class RowFoldTest {
                     "CREATE TABLE %s (id int PRIMARY KEY, branch int, amount int CHECK (amount >= 0), code int %s)"
                             .formatted(table, suffix.isEmpty() ? "" : "UNIQUE"));
             other.executeDdl("CREATE INDEX ON %s (branch)".formatted(table));
+            if (!dependentSuffixes.isEmpty()) {
+                other.executeDdl("CREATE TABLE %s_holds (target int)".formatted(table));
+                other.executeDdl("CREATE TABLE %s_copies (source int, amount int)".formatted(table));
+                other.executeDdl("CREATE INDEX ON %s_holds (target)".formatted(table));
+                other.executeDdl("CREATE INDEX ON %s_copies (source)".formatted(table));
+            }
             other.connect();
             other.executeWrite("INSERT INTO %s SELECT n, n / 2, 3 FROM generate_series(0, 4) AS n".formatted(table));
         }
@@ -83,14 +131,18 @@ class RowFoldTest {
             assertThat(describeReport(folded))
                     .as("%s after %s", statements, concurrent)
                     .isEqualTo(describeReport(serial));
-            assertThat(listRows(cluster, tables.getFirst())).isEqualTo(listRows(cluster, tables.getLast()));
+            for (String name : Iterables.concat(List.of(""), dependentSuffixes)) {
+                assertThat(listRows(cluster, tables.getFirst() + name))
+                        .as("%s after %s", statements, concurrent)
+                        .containsExactlyInAnyOrderElementsOf(listRows(cluster, tables.getLast() + name));
+            }
             foldedRoundCount += folded.statistics().foldedUpdateCount() > 0 ? 1 : 0;
         }
     }
 
     private List<String> drawStatements(int count) {
         return Stream.generate(() -> Pattern.compile("\\?")
-                        .matcher(TEMPLATES.get(random.nextInt(TEMPLATES.size())))
+                        .matcher(templates.get(random.nextInt(templates.size())))
                         .replaceAll(_ -> Integer.toString(random.nextInt(6))))
                 .limit(count)
                 .toList();
@@ -115,10 +167,7 @@ class RowFoldTest {
     }
 
     private static List<Row> listRows(SimulatedCluster cluster, String tableName) {
-        TableDefinition table = cluster.getState().catalog().tables().values().stream()
-                .filter(candidate -> candidate.name().equals(tableName))
-                .findAny()
-                .orElseThrow();
-        return cluster.getStore().listRows(table.id(), cluster.getStore().getLastTimestamp());
+        return CommitSimulationTest.listVisibleRows(
+                cluster, tableName, cluster.getStore().getLastTimestamp());
     }
 }

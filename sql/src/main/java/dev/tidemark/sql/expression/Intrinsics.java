@@ -51,6 +51,10 @@ public final class Intrinsics {
         return new Expression.Call(ROW_ID, List.of(NOW, STATEMENT_SEED, ordinal), SqlType.BYTEA);
     }
 
+    public static boolean isRowId(Expression.Call call) {
+        return call.function().equals(ROW_ID);
+    }
+
     /** Returns {@code operand} as a {@code type} that has the same representation. */
     public static Expression createRelabeling(Expression operand, SqlType type) {
         return operand instanceof Expression.Constant constant
