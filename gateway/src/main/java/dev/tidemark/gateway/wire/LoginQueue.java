@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Passes the input of one event loop's TLS logins on, one connection at a time and the oldest first, so that thousands of them
- * neither delay the loop's sessions nor all finish last. After each step it pauses for as long as the loop was busy. Confined to that loop.
+ * neither delay the loop's sessions nor all finish last. After each step it pauses for twice as long as the loop was busy. Confined to that loop.
  */
 final class LoginQueue {
     /** No login sends as much before it has received a response. */
@@ -50,7 +50,7 @@ final class LoginQueue {
             readyGates.remove().passInput();
         }
         long endNanos = getNanos();
-        long pauseNanos = Math.clamp(endNanos - dueNanos, 1, MAX_STEP_INTERVAL_NANOS);
+        long pauseNanos = Math.clamp(2 * (endNanos - dueNanos), 1, MAX_STEP_INTERVAL_NANOS);
         var _ = loop.schedule(() -> takeSteps(endNanos + pauseNanos), pauseNanos, TimeUnit.NANOSECONDS);
     }
 

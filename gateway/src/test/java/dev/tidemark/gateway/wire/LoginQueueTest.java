@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class LoginQueueTest {
     private static final long STEP_MILLIS = 2;
+    private static final long PAUSE_MILLIS = 2 * STEP_MILLIS;
 
     /** Only its clock and its timers are used. */
     private final EmbeddedChannel loop = new EmbeddedChannel();
@@ -53,22 +54,22 @@ class LoginQueueTest {
     }
 
     @Test
-    void pausesForAsLongAsAStepTookAndPrefersTheOldestConnection() {
+    void pausesTwiceAsLongAsAStepTookAndPrefersTheOldestConnection() {
         List.of(5, 3, 1).forEach(index -> sendBytes(index, 1));
-        advanceMillis(STEP_MILLIS - 1);
+        advanceMillis(PAUSE_MILLIS - 1);
         assertThat(steps).containsExactly(5);
         advanceMillis(1);
         assertThat(steps).containsExactly(5, 1);
         sendBytes(1, 1);
-        advanceMillis(STEP_MILLIS);
-        advanceMillis(STEP_MILLIS);
+        advanceMillis(PAUSE_MILLIS);
+        advanceMillis(PAUSE_MILLIS);
         assertThat(steps).containsExactly(5, 1, 1, 3);
     }
 
     @Test
     void keepsItsMinimumRateOnABusyLoop() {
         IntStream.range(0, 10).forEach(index -> sendBytes(index, 1));
-        advanceMillis(STEP_MILLIS + 4 * TimeUnit.NANOSECONDS.toMillis(LoginQueue.MAX_STEP_INTERVAL_NANOS));
+        advanceMillis(PAUSE_MILLIS + 4 * TimeUnit.NANOSECONDS.toMillis(LoginQueue.MAX_STEP_INTERVAL_NANOS));
         assertThat(steps).containsExactly(0, 1, 2, 3, 4, 5);
     }
 
@@ -78,7 +79,7 @@ class LoginQueueTest {
         sendBytes(1, 1);
         for (int step = 0; step < LoginQueue.MAX_STEP_COUNT; step++) {
             sendBytes(0, 1);
-            advanceMillis(STEP_MILLIS);
+            advanceMillis(PAUSE_MILLIS);
         }
         assertThat(steps).hasSize(LoginQueue.MAX_STEP_COUNT + 1).endsWith(1);
     }
