@@ -1,11 +1,16 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.gateway.GatewayOptions;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.statement.Planner;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -13,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -52,8 +58,32 @@ final class PipelineSimulation {
             LedgerModel.SCHEMA.forEach(administrator::executeDdl);
             administrator.executeDdl("CREATE USER " + OTHER_USER + " SUPERUSER");
             administrator.disconnect();
+            replaceRandomUserId();
         });
         platform.runUntilIdle(TIMEOUT_NANOS);
+    }
+
+    /** Outcomes hash the id of their user, so a random one would make the log differ between the runs of a seed. */
+    private void replaceRandomUserId() {
+        Catalog catalog = cluster.getState().catalog();
+        Map<String, UserDefinition> users = new TreeMap<>(catalog.users());
+        users.put(
+                OTHER_USER,
+                new UserDefinition(OTHER_USER, UserDefinition.Role.ADMINISTRATOR, null, Map.of(), 1, true, false));
+        Catalog changed = new Catalog(
+                catalog.version() + 1,
+                catalog.nextId(),
+                catalog.tables(),
+                catalog.views(),
+                users,
+                catalog.settings(),
+                catalog.retiredNames(),
+                catalog.clusterVersion());
+        cluster.call(
+                        SequencerProtocol.SUBMIT,
+                        new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),
+                        0)
+                .join();
     }
 
     /** Runs requests with faults and then without, until all have finished, and checks the history. */

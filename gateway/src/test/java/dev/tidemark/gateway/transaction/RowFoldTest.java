@@ -72,29 +72,30 @@ class RowFoldTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void foldedStatementsEqualSerialOnes(boolean hasUniqueColumn) {
-        runSeeds(SEED_COUNT, hasUniqueColumn);
+        runSeeds(hasUniqueColumn ? "_unique" : "");
     }
 
     @Test
     void foldedGuardsAndCopiesEqualSerialOnes() {
         templates = DEPENDENT_TEMPLATES;
         dependentSuffixes = List.of("_holds", "_copies");
-        runSeeds(SEED_COUNT, false);
+        runSeeds("_dependent");
         assertThat(selectionTypes).contains(Selection.Guarded.class, Selection.Copied.class);
     }
 
-    private void runSeeds(int seedCount, boolean hasUniqueColumn) {
-        for (long seed = 0; seed < seedCount; seed++) {
+    /** Simulations share their plans by SQL text, so each schema needs its own {@code suffix} for the names of its tables. */
+    private void runSeeds(String suffix) {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
             SimulatedPlatform platform = new SimulatedPlatform(seed);
             SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
             cluster.setCommitListener(request -> request.statements().stream()
                     .map(StatementRequest::selection)
                     .filter(Objects::nonNull)
                     .forEach(selection -> selectionTypes.add(selection.getClass())));
-            platform.runInBackground(() -> runRounds(platform, cluster, hasUniqueColumn ? "_unique" : ""));
+            platform.runInBackground(() -> runRounds(platform, cluster, suffix));
             platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
         }
-        assertThat(foldedRoundCount).isGreaterThan(seedCount * ROUND_COUNT / 3);
+        assertThat(foldedRoundCount).isGreaterThan(SEED_COUNT * ROUND_COUNT / 3);
     }
 
     private void runRounds(SimulatedPlatform platform, SimulatedCluster cluster, String suffix) {
@@ -106,7 +107,7 @@ class RowFoldTest {
         for (String table : tables) {
             other.executeDdl(
                     "CREATE TABLE %s (id int PRIMARY KEY, branch int, amount int CHECK (amount >= 0), code int %s)"
-                            .formatted(table, suffix.isEmpty() ? "" : "UNIQUE"));
+                            .formatted(table, suffix.equals("_unique") ? "UNIQUE" : ""));
             other.executeDdl("CREATE INDEX ON %s (branch)".formatted(table));
             if (!dependentSuffixes.isEmpty()) {
                 other.executeDdl("CREATE TABLE %s_holds (target int)".formatted(table));
