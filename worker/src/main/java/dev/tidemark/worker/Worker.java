@@ -127,6 +127,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         transport.register(WorkerProtocol.READ, worker.reads::read, worker.reads.getResponseBudget());
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
+        transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);
         worker.registerGauges(meters);
         worker.maintenance.scheduleWithFixedDelay(
                 worker::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import java.util.Map;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -39,6 +40,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private boolean prefetching;
     private boolean staged;
     private boolean complete;
+    private boolean hasSecondTransaction;
     /** The read-dependent write that follows blind ones in a split pipeline. TRUNCATE has several statements. */
     private List<LiveStatement> secondTransaction = List.of();
 
@@ -85,6 +87,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     }
 
     void markSecondTransaction(int startIndex) {
+        hasSecondTransaction = true;
         secondTransaction = List.copyOf(statements.subList(startIndex, statements.size()));
     }
 
@@ -137,6 +140,18 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                     .forEach(statement -> forEachUpdate(List.of(statement), update -> stageUpdate(statement, update)));
             sendUpdates();
         }
+    }
+
+    /** Returns whether the stage can consist of a range that {@code statement} deletes. Only queries may precede it. */
+    boolean mayStageRange(LiveStatement statement) {
+        return complete && !staged && !hasSecondTransaction && statement == statements.getLast() && statement.getReceived() == null;
+    }
+
+    /** Notes that the host has staged the {@code rowCount} rows of {@code statement} as a range. */
+    void recordStagedRange(LiveStatement statement, long rowCount) {
+        staged = true;
+        statement.releaseUpdates();
+        statement.addEncodedChanges(new EncodedChanges(List.of(), null, Map.of(), Map.of(), rowCount, List.of()));
     }
 
     /** Cancels the staged updates of {@code removed}, which leave the transaction, and stops counting them. */

@@ -1,5 +1,8 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.sql.expression.Expression;
+import java.util.Objects;
+import dev.tidemark.sql.catalog.TableKind;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
@@ -115,6 +118,18 @@ public final class ExecutablePlan {
     /** Returns null unless the statement is a write that can be folded by row. */
     public @Nullable RowShape getRowShape() {
         return rowShape;
+    }
+
+    /** Returns whether the statement is a DELETE of all rows of its scan that changes no other table and returns no rows. */
+    boolean deletesScannedRows() {
+        return writeStrategy instanceof WriteStrategy.InPlace
+                && plan.source() instanceof Plan.Project outputs
+                && outputs.input() instanceof Plan.Scan
+                && outputs.expressions().get(StatementPlan.Write.NEW_ROW) instanceof Expression.Constant newRow
+                && newRow.value() == null
+                && !returnsRows()
+                && Objects.requireNonNull(targetTable).kind() == TableKind.BASE
+                && getUniqueConstraints().isEmpty();
     }
 
     /** Returns whether the statement calls {@code pg_sleep}, which only its session may do. */

@@ -471,7 +471,7 @@ public final class LiveTransaction implements AutoCloseable {
     private void hydrateIfNecessary(LiveStatement statement) {
         if (!statement.isHydrated()) {
             if (mayRunOnWorkers(statement)) {
-                statement.setSource(new RowLocalSource(statement, source, host));
+                statement.setSource(new RowLocalSource(statement, source, router, host));
             }
             statement.hydrate(timestamp, host, router);
         }

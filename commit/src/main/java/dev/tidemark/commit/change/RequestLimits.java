@@ -20,6 +20,11 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
         return new SizeBudget(maxRowCount, maxBytes);
     }
 
+    /** Returns the size from which a DELETE of a range is logged as that range. Below it, the round trips of a stage cost more than the rows. */
+    SizeBudget createRangeBudget() {
+        return new SizeBudget(maxRowCount / 2, maxBytes);
+    }
+
     /** Returns the share of the carried reads that queries may take, which leaves the rest to the writes after them. */
     SizeBudget createQueryBudget() {
         return new SizeBudget(maxRowCount / 4, maxBytes / 4);

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -42,6 +44,16 @@ public interface TransactionHost {
     default StageableScan openScan(ReadSpec spec, long timestamp) {
         UpdateCursor rows = getSource().read(spec, timestamp);
         return new StageableScan(rows, (_, _) -> rows);
+    }
+
+    /**
+     * Makes the stage, which is empty, delete the rows of {@code range}. The updates that are staged later must be the negated changes of those rows.
+     *
+     * @param firstRows some of those rows at {@code timestamp}
+     * @return their number at {@code timestamp}, or null if the stage is still empty, because the workers cannot delete them as a range
+     */
+    default @Nullable Long stageRange(TableDefinition table, RowRange range, long timestamp, List<Row> firstRows) {
+        return null;
     }
 
     /** Returns the 23505 error that the staged updates would cause right after {@code timestamp}, if any. */

@@ -198,7 +198,7 @@ public record ClusterState(
                 case ControlRecord.SequenceAdvanced sequence ->
                     sequences = copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount());
                 case ControlRecord.SessionFenced(String sessionId) -> fenceSession(sessionId);
-                case ControlRecord.RowsLocked _ -> {}
+                case ControlRecord.RowsLocked _, ControlRecord.RangeStaged _ -> {}
             }
         }
 

@@ -75,6 +75,17 @@ public sealed interface ControlRecord {
     record ChunkAppended(long stageId, int sequence) implements ControlRecord {}
 
     /**
+     * Makes the stage delete exactly the rows of the table that are in {@code range} just before its commit. Those rows are not in the log. The
+     * record precedes all chunks of the stage, which are the negated changes of those rows since {@code snapshotTimestamp}.
+     *
+     * @param primaryKeys the bounds of the rows in the range at {@code snapshotTimestamp}
+     * @param rowCounts their number in each partition
+     */
+    @Tag(40)
+    record RangeStaged(long stageId, int tableId, RowRange range, long snapshotTimestamp, KeyBounds primaryKeys, List<Long> rowCounts)
+            implements ControlRecord {}
+
+    /**
      * Makes all chunks of the stage visible at the entry's last timestamp.
      *
      * @param firstPartTimestamp present if the stage holds two transactions. Its chunks then become visible at this earlier

@@ -34,4 +34,9 @@ public record KeyBounds(Bytes minKey, Bytes maxKey) {
     public boolean contains(Bytes key) {
         return key.compareTo(minKey) >= 0 && key.compareTo(maxKey) <= 0;
     }
+
+    /** Returns the bounds of the keys within {@code bounds}, which is null for no keys, or within {@code other}. */
+    public static KeyBounds unite(@Nullable KeyBounds bounds, KeyBounds other) {
+        return extend(extend(bounds, other.minKey), other.maxKey);
+    }
 }

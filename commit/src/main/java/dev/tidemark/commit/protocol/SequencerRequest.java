@@ -1,5 +1,8 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.core.ClusterVersion;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
@@ -50,6 +53,7 @@ public sealed interface SequencerRequest
      *
      * @param isSecondPart whether they belong to the second of two transactions that the stage holds
      * @param stageSize the size of the stage with these chunks
+     * @param range present in the first request of a stage that deletes a range
      */
     @Tag(0xA8EE250F)
     record AppendChunk(
@@ -58,8 +62,13 @@ public sealed interface SequencerRequest
             List<ChunkData> chunks,
             List<ChunkReference> references,
             boolean isSecondPart,
-            ChangeSize stageSize)
-            implements SequencerRequest {}
+            ChangeSize stageSize,
+            @Since(ClusterVersion.V0_5) ControlRecord.@Nullable RangeStaged range)
+            implements SequencerRequest {
+        public AppendChunk(long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart, ChangeSize stageSize) {
+            this(stageId, sequence, chunks, references, isSecondPart, stageSize, null);
+        }
+    }
 
     /** Reserves the next {@code count} values of a sequence for the leader's allocator. The value of the response is the first of them. */
     @Tag(0x71AED8E8)

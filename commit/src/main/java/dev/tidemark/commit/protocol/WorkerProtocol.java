@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -27,6 +28,10 @@ public final class WorkerProtocol {
     /** Answers with empty {@link Rows} once the work is done, or fails with XX001 if a derived chunk has the wrong checksum. */
     public static final Endpoint<PrepareStage, ReadResponse> PREPARE_STAGE =
             Endpoint.of("worker.prepare-stage", Lane.BULK, PrepareStage.class, ReadResponse.class);
+
+    /** Answers with one page of a {@link RangeCount}. */
+    public static final Endpoint<CountRange, ReadResponse> COUNT_RANGE =
+            Endpoint.of("worker.count-range", Lane.BULK, CountRange.class, ReadResponse.class);
 
     private WorkerProtocol() {}
 
@@ -105,6 +110,9 @@ public final class WorkerProtocol {
      */
     public record PrepareStage(
             long stageId, long chunkTimestamp, @Nullable Integer partition, boolean includesPartialBatches) {}
+
+    /** Counts the rows of one partition that a deletion of {@code range} would select at {@code timestamp}. */
+    public record CountRange(int tableId, RowRange range, long timestamp, PartitionCursor cursor) {}
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

@@ -373,6 +373,9 @@ public final class Sequencer {
                     : request.stageId();
             entryWriter.appendChunks(partId, request.chunks());
             entryWriter.appendReferences(partId, request.references());
+            if (request.range() != null) {
+                entryWriter.appendControl(request.range());
+            }
             entryWriter.appendControl(new ControlRecord.ChunkAppended(request.stageId(), request.sequence()));
         }
         return new Done(entryWriter.takeTimestamp(), 0);

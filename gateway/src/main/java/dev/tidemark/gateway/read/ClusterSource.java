@@ -1,5 +1,8 @@
 package dev.tidemark.gateway.read;
 
+import com.google.common.collect.Iterables;
+import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.Topology;
@@ -258,6 +261,26 @@ public final class ClusterSource implements DataSource {
     /** Starts to read {@code spec} at {@code timestamp} for a row-local write. */
     public Scan openScan(ReadSpec spec, long timestamp) {
         return new Scan(spec, timestamp);
+    }
+
+    /** Returns the pages of a count of {@code range} at {@code timestamp}, up to the first that declines. */
+    public List<RangeCount> countRange(int tableId, RowRange range, long timestamp) {
+        List<RangeCount> counts = new ArrayList<>();
+        try (WorkerCall call = new WorkerCall(
+                context,
+                IntStream.range(0, context.topology().get().getPartitionCount()).boxed().toList(),
+                true,
+                (worker, cursors, _) -> transport.call(
+                        worker,
+                        WorkerProtocol.COUNT_RANGE,
+                        new WorkerProtocol.CountRange(tableId, range, timestamp, Iterables.getOnlyElement(cursors)),
+                        WorkerProtocol.READ_TIMEOUT_MILLIS))) {
+            while ((counts.isEmpty() || counts.getLast().rowCount() != RangeCount.DECLINED) && call.next() instanceof WorkerProtocol.Rows page) {
+                scannedRowCount.addAndGet(page.scannedRowCount());
+                counts.add(RangeCount.fromPage(page));
+            }
+        }
+        return counts;
     }
 
     /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */

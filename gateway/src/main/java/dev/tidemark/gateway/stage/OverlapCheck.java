@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.stage;
 
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteFootprint;
@@ -65,6 +66,15 @@ public final class OverlapCheck {
         sizeBytes += update.row().getEncoded().length;
         return updates.size() >= Math.min(MAX_UPDATE_COUNT, stages.limits().maxRowCount())
                 || sizeBytes > WriteFootprint.MAX_PART_BYTES;
+    }
+
+    /** Notes the deletion of as many of {@code rows} as {@link #claimRows} needs. */
+    public void addRetractions(TableDefinition table, List<Row> rows) {
+        for (Row row : rows) {
+            if (addUpdate(new TableUpdate(tableId, table.encodePrimaryKey(row), row, -1, false))) {
+                return;
+            }
+        }
     }
 
     public int getUpdateCount() {

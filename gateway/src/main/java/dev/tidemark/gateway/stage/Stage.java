@@ -1,5 +1,14 @@
 package dev.tidemark.gateway.stage;
 
+import java.util.Arrays;
+import com.google.common.collect.ContiguousSet;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import com.google.common.primitives.Longs;
+import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.core.Row;
+import dev.tidemark.commit.format.RowRange;
+import com.google.common.base.Verify;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -174,6 +183,52 @@ public final class Stage {
         limitMemory();
     }
 
+    /**
+     * Makes this stage, which is empty, delete the rows of {@code range}, and waits until the workers are ready to commit that.
+     *
+     * @param firstRows some of those rows, from which it estimates their size
+     * @return their number at {@code timestamp}, or null if a worker has declined, which leaves the stage empty
+     */
+    public @Nullable Long tryDeleteRange(ClusterSource source, int tableId, RowRange range, long timestamp, List<Row> firstRows) {
+        Verify.verify(chunkCount == 0 && buffers.getKeyBounds().isEmpty(), "stage %s has updates before its range", id);
+        long[] rowCounts = new long[partitionCount];
+        KeyBounds primaryKeys = null;
+        for (RangeCount count : source.countRange(tableId, range, timestamp)) {
+            if (count.rowCount() == RangeCount.DECLINED) {
+                return null;
+            }
+            rowCounts[count.partition()] += count.rowCount();
+            primaryKeys = count.primaryKeys() == null ? primaryKeys : KeyBounds.unite(primaryKeys, count.primaryKeys());
+        }
+        Verify.verify(primaryKeys != null, "the workers count no rows in a range from which they have returned some");
+        long rowCount = Arrays.stream(rowCounts).sum();
+        buffers.addChanges(new EncodedChanges(List.of(), null, Map.of(tableId, primaryKeys), Map.of(), rowCount, List.of()), _ -> {});
+        size = new ChangeSize(0, rowCount * firstRows.getFirst().getEncoded().length, rowCount);
+        startRequest(List.of(), List.of(), new ControlRecord.RangeStaged(id, tableId, range, timestamp, primaryKeys, Longs.asList(rowCounts)), 0);
+        awaitChunks(0);
+        awaitRangePreparation(source);
+        return rowCount;
+    }
+
+    /** The first replica of a partition may be ready long before the others, because each worker prepares its partitions in turn. */
+    private void awaitRangePreparation(ClusterSource source) {
+        long startNanos = cluster.platform().getNanos();
+        if (startPreparation(true).awaitWorkers(cancellation.get())) {
+            return;
+        }
+        awaitFirstReplicas(source, ContiguousSet.closedOpen(0, partitionCount));
+        long durationSeconds = TimeUnit.NANOSECONDS.toSeconds(cluster.platform().getNanos() - startNanos);
+        for (long count = 0; count < 2 * durationSeconds; count++) {
+            if (startPreparation(true).awaitWorkers(cancellation.get())) {
+                return;
+            }
+        }
+    }
+
+    private void awaitFirstReplicas(ClusterSource source, Set<Integer> partitions) {
+        source.checkStage(WorkerProtocol.PREPARE_STAGE, partitions, partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+    }
+
     private void addReference(ChunkReference reference) {
         unsentReferences.add(reference);
         size = size.addReference(reference);
@@ -206,10 +261,7 @@ public final class Stage {
         flushChunks(0);
         // All replicas derive their last chunks at the same time.
         StagePreparation preparation = startPreparation(true);
-        source.checkStage(
-                WorkerProtocol.PREPARE_STAGE,
-                unverifiedPartitions,
-                partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+        awaitFirstReplicas(source, unverifiedPartitions);
         unverifiedPartitions.clear();
         unpreparedBytes = 0;
         if (!preparation.awaitWorkers(cancellation.get())) {
@@ -233,7 +285,7 @@ public final class Stage {
         waitForThrottle(sumReferencedBytes(unsentReferences)
                 * topology.replicas().getFirst().size()
                 / Math.max(1, topology.listNodes(Topology.Role.WORKER).size()));
-        startRequest(List.of(), List.copyOf(unsentReferences), 0);
+        startRequest(List.of(), List.copyOf(unsentReferences), null, 0);
         unsentReferences.clear();
         awaitChunks(computeWindowBytes());
     }
@@ -353,16 +405,16 @@ public final class Stage {
                     .mapToLong(chunk -> chunk.updates().getLength())
                     .sum();
             waitForThrottle(byteCount);
-            startRequest(unsentChunks.element(), List.of(), byteCount);
+            startRequest(unsentChunks.element(), List.of(), null, byteCount);
             unsentChunks.remove();
             awaitChunks(computeWindowBytes());
         }
     }
 
-    private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, long byteCount) {
+    private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, ControlRecord.@Nullable RangeStaged range, long byteCount) {
         size = size.addChunks(chunks);
         SequencerRequest.AppendChunk request =
-                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart, size);
+                new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart, size, range);
         pendingChunks.add(new PendingChunk(
                 request,
                 sequencer.startCall(request),

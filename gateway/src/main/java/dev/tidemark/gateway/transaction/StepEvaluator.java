@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
@@ -427,26 +429,39 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     /** Holds the updates back until there are enough to claim the statement's rows. */
     private void checkOverlap() {
-        LiveStatement statement = liveTransaction.getStatements().getFirst();
-        OverlapCheck check = overlapCheck != null
-                ? overlapCheck
-                : new OverlapCheck(stages, Objects.requireNonNull(statement.getPlan()), statement.getContext());
+        OverlapCheck check = overlapCheck != null ? overlapCheck : createOverlapCheck();
         overlapCheck = check;
         if (queuedUpdates.stream().skip(check.getUpdateCount()).anyMatch(check::addUpdate)) {
-            Stage opened = openStageWithoutUpdates();
-            try {
-                check.claimRows(
-                        opened.getId(),
-                        liveTransaction.getCatalog().version(),
-                        liveTransaction.getTimestamp(),
-                        getCancellation());
-            } catch (OverlapCheck.OverlapException e) {
-                // The next evaluator adopts the stage, so this one must not drop it.
-                stage = null;
-                throw e;
-            }
+            claimRows(check);
             openStage();
         }
+    }
+
+    private void claimRows(OverlapCheck check) {
+        Stage opened = openStageWithoutUpdates();
+        try {
+            check.claimRows(opened.getId(), liveTransaction.getCatalog().version(), liveTransaction.getTimestamp(), getCancellation());
+        } catch (OverlapCheck.OverlapException e) {
+            // The next evaluator adopts the stage, so this one must not drop it.
+            stage = null;
+            throw e;
+        }
+    }
+
+    private OverlapCheck createOverlapCheck() {
+        LiveStatement statement = liveTransaction.getStatements().getFirst();
+        return new OverlapCheck(stages, Objects.requireNonNull(statement.getPlan()), statement.getContext());
+    }
+
+    @Override
+    public @Nullable Long stageRange(TableDefinition table, RowRange range, long timestamp, List<Row> firstRows) {
+        if (checksOverlap && stage == null) {
+            OverlapCheck check = createOverlapCheck();
+            check.addRetractions(table, firstRows);
+            claimRows(check);
+        }
+        stagedTableIds.add(table.id());
+        return openStageWithoutUpdates().tryDeleteRange(state.getSource(), table.id(), range, timestamp, firstRows);
     }
 
     @Override

@@ -144,6 +144,7 @@ class CommitScenarioTest {
     @ValueSource(booleans = {false, true})
     void wrongChecksumPreventsTheCommit(boolean isRequiredReplica) {
         loadHolds();
+        cluster.declineRanges();
         cluster.reportWrongChecksums(request -> (request.partition() != null) == isRequiredReplica);
         runToCompletion(() -> {
             assertThat(client.executeWrite("DELETE FROM holds").error().state()).isEqualTo(SqlState.DATA_CORRUPTED);
@@ -155,6 +156,14 @@ class CommitScenarioTest {
         });
         assertThat(cluster.getStore().getReferenceCount()).isPositive();
         assertThat(cluster.getState().stages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM holds RETURNING id", "DELETE FROM holds WHERE id > 0 AND id % 7 <> 0", "UPDATE holds SET account_id = 3"})
+    void otherLargeWritesAreStagedAsRows(String sql) {
+        loadHolds();
+        runToCompletion(() -> assertThat(client.executeWrite(sql).statistics().stagedChunkCount()).isPositive());
+        assertThat(cluster.getStore().getRangeCount()).isZero();
     }
 
     @Test

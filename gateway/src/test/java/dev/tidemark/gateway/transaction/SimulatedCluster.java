@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.protocol.RangeCount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ChunkEncoder;
@@ -76,6 +77,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private double shortPageProbability = 0.1;
     private Predicate<WorkerProtocol.PrepareStage> hasWrongChecksum = _ -> false;
     private Consumer<CommitRequest> commitListener = _ -> {};
+    private boolean declinesRanges;
     private int encodedPageCount;
     private int outcomeReadCount;
     private int refillCount;
@@ -109,6 +111,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Makes every later call to a worker take {@code delayNanos} longer. */
     void setWorkerDelayNanos(long delayNanos) {
         workerDelayNanos = delayNanos;
+    }
+
+    /** Makes the workers answer like ones without an index, so that every large DELETE is staged as rows. */
+    void declineRanges() {
+        declinesRanges = true;
     }
 
     void reportWrongChecksums(Predicate<WorkerProtocol.PrepareStage> selector) {
@@ -243,6 +250,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             encodedPageCount++;
             return page.withChanges(ChunkEncoder.encodePage(
                     page.updates(), store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false));
+        }
+        if (message instanceof WorkerProtocol.CountRange count) {
+            return declinesRanges ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of()) : store.countRange(count, 7);
         }
         if (message instanceof WorkerProtocol.PrepareStage) {
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);

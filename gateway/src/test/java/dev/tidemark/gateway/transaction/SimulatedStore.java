@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.protocol.RangeCount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -43,9 +44,11 @@ final class SimulatedStore {
     private final int partitionCount;
     private final Map<Integer, TreeMap<Bytes, TreeMap<Long, Optional<Row>>>> tables = new HashMap<>();
     private final Map<Long, Map<Integer, Multiset<Row>>> stages = new HashMap<>();
+    private final Map<Long, ControlRecord.RangeStaged> ranges = new HashMap<>();
     private Catalog catalog = Catalog.INITIAL;
     private long lastTimestamp;
     private int referenceCount;
+    private int rangeCount;
     private int hiddenTableReadCount;
     private int historyReadCount;
 
@@ -73,16 +76,63 @@ final class SimulatedStore {
         }
         for (ControlRecord record : LogFormat.decodeControl(entry.control())) {
             if (record instanceof ControlRecord.StageCommitted committed) {
+                if (ranges.remove(committed.stageId()) instanceof ControlRecord.RangeStaged range) {
+                    checkRangeCommit(range, committed, entry.lastTimestamp());
+                }
                 if (committed.firstPartTimestamp() != null) {
                     commitStage(committed.stageId(), committed.firstPartTimestamp());
                 }
                 commitStage(committed.getLastPartId(), entry.lastTimestamp());
+            } else if (record instanceof ControlRecord.RangeStaged range) {
+                stageRange(range);
             } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog)) {
                 catalog = newCatalog;
                 catalog.tables().values().forEach(this::padRows);
             }
         }
         lastTimestamp = entry.lastTimestamp();
+    }
+
+    private void stageRange(ControlRecord.RangeStaged range) {
+        rangeCount++;
+        assertThat(ranges.put(range.stageId(), range)).as("earlier range of the stage").isNull();
+        assertThat(stages).as("chunks before the range").doesNotContainKey(range.stageId());
+        for (int partition = 0; partition < partitionCount; partition++) {
+            List<Row> rows = listRows(range.tableId(), range.snapshotTimestamp(), partition, range.primaryKeys()).stream()
+                    .filter(range.range().toCondition()::matches)
+                    .toList();
+            assertThat((long) rows.size()).isEqualTo(range.rowCounts().get(partition));
+            rows.forEach(row -> getStagedRows(range.stageId(), range.tableId()).add(row, -1));
+        }
+    }
+
+    /** Workers delete the range, so it must be the sum of the rows at the snapshot and the corrections. */
+    private void checkRangeCommit(ControlRecord.RangeStaged range, ControlRecord.StageCommitted committed, long timestamp) {
+        assertThat(committed.firstPartTimestamp()).isNull();
+        assertThat(stages.getOrDefault(range.stageId(), Map.of()).keySet()).isSubsetOf(range.tableId());
+        Multiset<Row> difference = new Multiset<>();
+        getStagedRows(range.stageId(), range.tableId()).forEach(difference::add);
+        listRows(range.tableId(), timestamp - 1).stream().filter(range.range().toCondition()::matches).forEach(row -> difference.add(row, 1));
+        assertThat(difference.findFirst()).as("row that only the range or only the stage deletes").isNull();
+    }
+
+    /** Returns the number of ranges that were staged. */
+    int getRangeCount() {
+        return rangeCount;
+    }
+
+    /** Counts at most {@code pageSize} rows. A token is the last key that is counted already. */
+    WorkerProtocol.Rows countRange(WorkerProtocol.CountRange request, int pageSize) {
+        TableDefinition table = catalog.getTable(request.tableId());
+        int partition = request.cursor().partition();
+        List<Bytes> keys = listRows(table.id(), request.timestamp()).stream()
+                .filter(request.range().toCondition()::matches)
+                .map(table::encodePrimaryKey)
+                .filter(key -> Topology.getPartition(key, partitionCount) == partition && key.compareTo(request.cursor().token()) > 0)
+                .limit(pageSize)
+                .toList();
+        return new RangeCount(partition, keys.size(), keys.isEmpty() ? null : new KeyBounds(keys.getFirst(), keys.getLast()))
+                .toPage(keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())));
     }
 
     /** Gives every version of every row the values of the columns that were added to {@code table}. */

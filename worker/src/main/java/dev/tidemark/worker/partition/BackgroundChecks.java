@@ -1,5 +1,7 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.table.RangeRows;
 import dev.tidemark.worker.table.HistoryCheck;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
@@ -18,6 +20,9 @@ import java.util.function.ObjLongConsumer;
 final class BackgroundChecks {
     /** A stale change is preceded by a write that it missed. The two are compared if they are at most this far apart. */
     private static final long WINDOW_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    /** Counting an entry of an index counts as merging this much. */
+    private static final int COUNTED_ENTRY_BYTES = 48;
 
     private final ReplicaTasks tasks;
     private final ObjLongConsumer<StoredTable> staleCommitListener;
@@ -43,6 +48,23 @@ final class BackgroundChecks {
     void recordStage(StoredTable table, long timestamp) {
         uncheckedStages.add(new Stage(table.getId(), timestamp));
         stageTimestampsByTableId.putIfAbsent(table.getId(), timestamp);
+    }
+
+    /** Checks the row count of {@code deletion}, and the corrections of its {@code stage} if the history from its snapshot on is after {@code since}. */
+    void checkRangeDeletion(StoredTable table, RangeDeletion deletion, Manifest.RangeEntry stage, long since) {
+        RangeRows rows = new RangeRows(table, deletion, deletion.timestamp() - 1);
+        HistoryCheck check = new HistoryCheck(table);
+        tasks.executeWithOwnedRuns(tasks.pools().checks, () -> {
+            try (rows; check) {
+                if ((stage.snapshotTimestamp() >= since && check.hasMissedCorrection(deletion, stage.snapshotTimestamp(), stage.correctionHash()))
+                        || rows.countRows(tasks.createPacer(COUNTED_ENTRY_BYTES)) != deletion.rowCount()) {
+                    staleCommitListener.accept(table, deletion.timestamp());
+                }
+            }
+        });
+        if (deletion.rowCount() > HistoryCheck.MAX_WINDOW_CHANGE_COUNT) {
+            stageTimestampsByTableId.putIfAbsent(table.getId(), deletion.timestamp());
+        }
     }
 
     /** Checks each new stage against the writes before it, and the writes after a stage once its window has ended. */

@@ -42,6 +42,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService largeMerges;
     final ExecutorService builds;
     final ExecutorService catchUps;
+    private final ExecutorService deletions;
     /** A queued check keeps its layers on the disk, so it must not wait behind the build of an index. */
     final ExecutorService checks;
 
@@ -55,6 +56,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final AtomicLong queuedChunkBytes = new AtomicLong();
     private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
     private volatile boolean hasForegroundLoad;
+    private volatile long maxSmallRangeBytes = 512 << 10;
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
     public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory, Volume volume) {
@@ -71,6 +73,7 @@ public final class BackgroundPools implements AutoCloseable {
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));
         this.catchUps = createBulkPool("worker-catch-up-", Math.max(2, threadCount / 3));
+        this.deletions = createBulkPool("worker-deletion-", Math.max(1, threadCount / 3));
         this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
         this.mergePacer = new MergePacer(processorCount);
         this.memoryBytes = memoryBytes;
@@ -92,6 +95,27 @@ public final class BackgroundPools implements AutoCloseable {
         return apply;
     }
 
+    /** Returns the threads that write the tombstones of range deletions into indexes. */
+    public Executor getDeletionPool() {
+        return deletions;
+    }
+
+    /** Sets the size of the rows of one partition up to which a range deletion changes the memtables of indexes and aggregates, and adds no layer. */
+    public void setMaxSmallRangeBytes(long byteCount) {
+        maxSmallRangeBytes = byteCount;
+    }
+
+    long getMaxSmallRangeBytes() {
+        return maxSmallRangeBytes;
+    }
+
+    /** Blocks like a merge of {@code byteCount} bytes while small statements are running. */
+    void paceUnderLoad(int byteCount) {
+        if (hasForegroundLoad) {
+            mergePacer.pause(byteCount);
+        }
+    }
+
     /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another, and keep half as much in small runs. */
     public void setReplicaCount(int replicaCount) {
         long share = 2 * (memoryBytes - chunkMemoryBytes) / (5L * Math.max(1, replicaCount));
@@ -109,7 +133,7 @@ public final class BackgroundPools implements AutoCloseable {
     @Override
     public void close() {
         largeSorts.close();
-        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps, checks)
+        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps, deletions, checks)
                 .forEach(ExecutorService::close);
     }
 

@@ -116,8 +116,7 @@ public final class CheckpointRollback {
                             List.of(),
                             manifest.version(),
                             manifest.staleCommits().stream()
-                                    .filter(commit -> commit.timestamp() <= timestamp)
-                                    .toList()));
+                                    .filter(commit -> commit.timestamp() <= timestamp).toList(), List.of()));
         }
     }
 
@@ -137,6 +136,6 @@ public final class CheckpointRollback {
                 }
             }
         }
-        return new Manifest.KeyspaceEntry(keyspace.completeSince(), layers);
+        return new Manifest.KeyspaceEntry(keyspace.completeSince(), layers, keyspace.deletions().stream().filter(deletion -> deletion.timestamp() <= timestamp).toList());
     }
 }

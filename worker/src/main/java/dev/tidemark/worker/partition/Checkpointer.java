@@ -1,5 +1,6 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.Coverage;
@@ -50,7 +51,7 @@ final class Checkpointer {
     private long unmeasuredBytes;
     private int committedStageCount;
 
-    private record SealedKeyspace(Keyspace keyspace, long completeSince, List<Layer> layers) {}
+    private record SealedKeyspace(Keyspace keyspace, Horizon horizon, long completeSince, List<RangeDeletion> deletions, List<Layer> layers) {}
 
     Checkpointer(
             ReplicaTasks tasks,
@@ -144,10 +145,12 @@ final class Checkpointer {
         List<StaleCommit> staleCommits = tables.listStaleCommits();
         int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
-        tables.collectCheckpointedKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace)));
+        // The rows precede their indexes, so they are still readable before each deletion that an index lists as unfinished.
+        tables.collectCheckpointedKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace, tables.getHorizon(id, horizon))));
+        List<Manifest.RangeEntry> ranges = stages.listRanges();
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
-            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces, horizon);
+            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces);
             Manifest manifest = new Manifest(
                     durableManifest.partition(),
                     timestamp,
@@ -156,16 +159,18 @@ final class Checkpointer {
                     keyspaceEntries,
                     awaitStages(stageEntries),
                     version,
-                    staleCommits);
+ staleCommits, ranges);
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;
         });
     }
 
-    /** Reads the coverage first, so that it never includes a layer that the captured list lacks. */
-    private static SealedKeyspace sealKeyspace(Keyspace keyspace) {
-        return new SealedKeyspace(keyspace, keyspace.getCoverage().getCompleteSince(), keyspace.sealMemtable());
+    /** The lock keeps background tasks from adding their layer in between. */
+    private static SealedKeyspace sealKeyspace(Keyspace keyspace, Horizon horizon) {
+        synchronized (keyspace) {
+            return new SealedKeyspace(keyspace, horizon, keyspace.getCoverage().getCompleteSince(), keyspace.getDeletions().listAll(), keyspace.sealMemtable());
+        }
     }
 
     private static List<Manifest.StageEntry> awaitStages(List<CompletableFuture<Manifest.StageEntry>> entries) {
@@ -177,20 +182,20 @@ final class Checkpointer {
     }
 
     private static Map<Integer, Manifest.KeyspaceEntry> flushKeyspaces(
-            Map<Integer, SealedKeyspace> keyspaces, Horizon horizon) {
+            Map<Integer, SealedKeyspace> keyspaces) {
         Map<Integer, Manifest.KeyspaceEntry> entries = new HashMap<>();
         keyspaces.forEach((id, captured) -> {
             List<Manifest.LayerEntry> layers = new ArrayList<>();
             for (Layer layer : captured.layers()) {
                 Layer stored = layer instanceof Memtable memtable
-                        ? captured.keyspace().flushMemtable(memtable, horizon)
+                        ? captured.keyspace().flushMemtable(memtable, captured.horizon())
                         : layer;
                 if (stored.getEntryCount() > 0) {
                     layers.add(Manifest.LayerEntry.describeLayer(stored));
                 }
             }
             if (captured.completeSince() != Coverage.NONE) {
-                entries.put(id, new Manifest.KeyspaceEntry(captured.completeSince(), layers));
+                entries.put(id, new Manifest.KeyspaceEntry(captured.completeSince(), layers, captured.deletions()));
             }
         });
         return entries;

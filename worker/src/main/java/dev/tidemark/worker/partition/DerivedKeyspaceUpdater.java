@@ -1,5 +1,9 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.core.Bytes;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.RetainedLayers;
@@ -28,6 +32,9 @@ final class DerivedKeyspaceUpdater {
     /** Each failed attempt halves the budgets of the same transaction, up to this, which bounds the work that is wasted. */
     private static final int MAX_BUDGET_DIVISOR = 128;
 
+    /** Writing the tombstone of a row in an index counts as merging this much. */
+    private static final int DELETED_ROW_BYTES = 512;
+
     private final ReplicaTasks tasks;
 
     /** The id of the table of each keyspace that has deferred changes, by the id of that keyspace. */
@@ -41,8 +48,12 @@ final class DerivedKeyspaceUpdater {
 
     /** Applies or defers the transaction at {@code timestamp}, which the history of {@code table} has. */
     void applyChanges(StoredTable table, List<RowChange> changes, long timestamp) {
+        applyChanges(table, table.getDerivedKeyspaces(), changes, timestamp);
+    }
+
+    private void applyChanges(StoredTable table, List<DerivedKeyspace> targets, List<RowChange> changes, long timestamp) {
         int divisor = 2;
-        for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
+        for (DerivedKeyspace derived : targets) {
             if (derived.getKeyspace().getCoverage().isDeferred()) {
                 continue;
             }
@@ -64,12 +75,46 @@ final class DerivedKeyspaceUpdater {
     /** Commits or defers {@code batches}, which the history of {@code table} has at {@code timestamp}. */
     void commitBatches(StoredTable table, List<DeltaBatch> batches, long timestamp) {
         for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
-            List<Run> runs = DeltaBatch.collectRuns(batches, derived.getId());
-            if (runs == null || derived.getKeyspace().getCoverage().isDeferred()) {
-                deferChanges(table, derived, timestamp);
+            commitRuns(table, derived, DeltaBatch.collectRuns(batches, derived.getId()), timestamp);
+        }
+    }
+
+    /** Applies {@code deletion} to the keyspaces that {@link StoredTable#deleteRange} leaves out, and returns whether that sealed a memtable. */
+    boolean deleteRange(StoredTable table, RangeDeletion deletion, StagedRange.@Nullable Prepared prepared) {
+        List<DerivedKeyspace> targets = table.listUnmaskedKeyspaces(deletion.range());
+        if (prepared instanceof StagedRange.PreparedRows(Map<Bytes, RowChange> changes)) {
+            applyChanges(table, targets, List.copyOf(changes.values()), deletion.timestamp());
+            return false;
+        }
+        for (DerivedKeyspace derived : targets) {
+            if (derived instanceof SecondaryIndex && !derived.getKeyspace().getCoverage().isDeferred()) {
+                derived.getKeyspace().addDeletion(deletion.withTest(RangeDeletion.Test.LOOK_UP));
+                startDeletionPass(table, derived, deletion);
             } else {
-                derived.getKeyspace().commitDeltas(runs, timestamp);
+                List<Run> runs = prepared instanceof StagedRange.PreparedBatches(List<DeltaBatch> batches) ? DeltaBatch.collectRuns(batches, derived.getId()) : null;
+                commitRuns(table, derived, runs, deletion.timestamp());
             }
+        }
+        return !targets.isEmpty();
+    }
+
+    /** Starts the passes that a checkpoint lists as unfinished. */
+    void resumeDeletions(StoredTable table) {
+        for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
+            derived.getKeyspace().getDeletions().listUnfinished().forEach(deletion -> startDeletionPass(table, derived, deletion));
+        }
+    }
+
+    private void startDeletionPass(StoredTable table, DerivedKeyspace index, RangeDeletion deletion) {
+        tasks.executeWithOwnedRuns(tasks.pools().getDeletionPool(), () -> createBuilder(table, index).finishDeletion(deletion, tasks.createPacer(DELETED_ROW_BYTES)));
+    }
+
+    /** Defers the change if {@code runs} is null. */
+    private void commitRuns(StoredTable table, DerivedKeyspace derived, @Nullable List<Run> runs, long timestamp) {
+        if (runs == null || derived.getKeyspace().getCoverage().isDeferred()) {
+            deferChanges(table, derived, timestamp);
+        } else {
+            derived.getKeyspace().commitDeltas(runs, timestamp);
         }
     }
 

@@ -1,5 +1,15 @@
 package dev.tidemark.worker.partition;
 
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.worker.table.HistoryCheck;
+import dev.tidemark.commit.format.KeyBounds;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.core.Row;
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.core.codec.Since;
+import dev.tidemark.worker.table.StoredTable;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -34,7 +44,8 @@ public record Manifest(
         Map<Integer, KeyspaceEntry> keyspaces,
         List<StageEntry> stages,
         int version,
-        List<StaleCommit> staleCommits) {
+        List<StaleCommit> staleCommits,
+        @Since(ClusterVersion.V0_5) List<RangeEntry> ranges) {
     static final int CURRENT_VERSION = 2;
 
     /** The version of release 0.3.0, and of any replica that has yet to apply a {@code ControlRecord.DataUpgraded}. */
@@ -42,20 +53,25 @@ public record Manifest(
 
     private static final String FILE_NAME = "manifest";
 
-    /** A manifest of release 0.4.0 or earlier has no {@code staleCommits}. */
+    /** A manifest of release 0.4.0 or earlier has no {@code staleCommits} and no {@code ranges}. */
     public Manifest {
         staleCommits = Objects.requireNonNullElse(staleCommits, List.of());
+        ranges = Objects.requireNonNullElse(ranges, List.of());
     }
 
     /** The layers of a keyspace, newest first. */
-    public record KeyspaceEntry(long completeSince, List<LayerEntry> layers) {}
+    public record KeyspaceEntry(long completeSince, List<LayerEntry> layers, @Since(ClusterVersion.V0_5) List<RangeDeletion> deletions) {
+        public KeyspaceEntry {
+            deletions = Objects.requireNonNullElse(deletions, List.of());
+        }
+    }
 
     /** A {@link DeltaLayer} or a {@link RunLayer}. */
-    public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds) {
+    public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds, @Since(ClusterVersion.V0_5) long purgeTimestamp) {
         static LayerEntry describeLayer(Layer layer) {
             List<Long> runIds = layer.getRuns().stream().map(Run::getId).toList();
             return new LayerEntry(
-                    layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds);
+                    layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds, layer.getPurgeTimestamp());
         }
 
         Layer openLayer(RunDirectory directory, KeyspaceOptions options) {
@@ -64,7 +80,7 @@ public record Manifest(
 
         RunLayer openRunLayer(RunDirectory directory) {
             List<Run> runs = openRuns(directory);
-            return new RunLayer(runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp);
+            return new RunLayer(runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp, purgeTimestamp);
         }
 
         private List<Run> openRuns(RunDirectory directory) {
@@ -74,6 +90,22 @@ public record Manifest(
 
     /** The chunks that an open stage has for one table. With {@code hasChecksumMismatch}, some are missing. */
     public record StageEntry(long stageId, int tableId, List<BatchEntry> batches, boolean hasChecksumMismatch) {}
+
+    /** An open stage that deletes a range, with its corrections so far. {@code correctionHash} is their sum of {@link HistoryCheck#hashUpdate}. */
+    public record RangeEntry(long stageId, int tableId, RowRange range, long snapshotTimestamp, KeyBounds primaryKeys, long rowCount, long correctionHash) {
+        static RangeEntry create(ControlRecord.RangeStaged staged, int partition) {
+            return new RangeEntry(staged.stageId(), staged.tableId(), staged.range(), staged.snapshotTimestamp(), staged.primaryKeys(), staged.rowCounts().get(partition), 0);
+        }
+
+        RangeEntry addCorrection(StoredTable table, Row row, long diff) {
+            return new RangeEntry(stageId, tableId, range, snapshotTimestamp, KeyBounds.extend(primaryKeys, table.getDefinition().encodePrimaryKey(row)), rowCount - diff, correctionHash + HistoryCheck.hashUpdate(table, row, diff));
+        }
+
+        RangeDeletion createDeletion(StoredTable table, long timestamp) {
+            Row missingValues = Row.of(range.columns().stream().<@Nullable Object>map(column -> table.getDefinition().columns().get(column).missingValue()).toArray());
+            return new RangeDeletion(timestamp, range, missingValues, primaryKeys, rowCount, RangeDeletion.Test.VALUE);
+        }
+    }
 
     /** A {@link DeltaBatch}. */
     public record BatchEntry(int level, Map<Integer, Long> runIds) {
@@ -101,7 +133,7 @@ public record Manifest(
 
     static Manifest createEmpty(int partition) {
         return new Manifest(
-                partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION, List.of());
+                partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION, List.of(), List.of());
     }
 
     public Set<Long> collectRunIds() {

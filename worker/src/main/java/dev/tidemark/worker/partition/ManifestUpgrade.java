@@ -57,7 +57,8 @@ final class ManifestUpgrade {
                 keyspaces,
                 stages,
                 Manifest.UNVERIFIED_VERSION,
-                manifest.staleCommits());
+                manifest.staleCommits(),
+ manifest.ranges());
         Manifest.getFile(directory).write(upgraded);
         return upgraded;
     }

@@ -23,7 +23,11 @@ final class OpenStages {
     /** By stage id and then by table id. */
     private final Map<Long, Map<Integer, StagedTable>> stages = new ConcurrentHashMap<>();
 
-    OpenStages(ReplicaTasks tasks, TableSet tables, List<Manifest.StageEntry> entries) {
+    /** The stages that delete a range, by id. They are not in {@link #stages}. */
+    private final Map<Long, StagedRange> ranges = new ConcurrentHashMap<>();
+
+    OpenStages(ReplicaTasks tasks, TableSet tables, List<Manifest.StageEntry> entries, List<Manifest.RangeEntry> rangeEntries) {
+        rangeEntries.forEach(entry -> ranges.put(entry.stageId(), new StagedRange(tasks, entry)));
         this.tasks = tasks;
         this.tables = tables;
         for (Manifest.StageEntry entry : entries) {
@@ -42,7 +46,9 @@ final class OpenStages {
 
     void appendChunk(PartitionRecord.Chunk chunk) {
         StoredTable table = tables.findWrittenTable(chunk.tableId());
-        if (table != null) {
+        if (table != null && ranges.get(chunk.stageId()) instanceof StagedRange range) {
+            range.appendCorrections(table, chunk.updates());
+        } else if (table != null) {
             getOrCreateTable(chunk.stageId(), table).appendChunk(table, chunk.updates());
         }
     }
@@ -52,6 +58,31 @@ final class OpenStages {
         if (table != null) {
             getOrCreateTable(chunk.stageId(), table).appendReference(table, chunk.rows());
         }
+    }
+
+    /** {@code since} is the oldest readable timestamp. */
+    void openRange(Manifest.RangeEntry entry, long since) {
+        StagedRange range = new StagedRange(tasks, entry);
+        ranges.put(entry.stageId(), range);
+        if (tables.findWrittenTable(entry.tableId()) instanceof StoredTable table && entry.snapshotTimestamp() >= since) {
+            range.startPreparation(table);
+        }
+    }
+
+    /** Makes the stage visible at {@code timestamp} if it deletes a range, and returns whether that sealed a memtable. */
+    boolean commitRange(long stageId, long timestamp, long since) {
+        StagedRange range = ranges.remove(stageId);
+        if (range != null && tables.findWrittenTable(range.getEntry().tableId()) instanceof StoredTable table) {
+            return tables.commitRange(table, range, timestamp, since);
+        }
+        if (range != null) {
+            range.drop();
+        }
+        return false;
+    }
+
+    List<Manifest.RangeEntry> listRanges() {
+        return ranges.values().stream().map(StagedRange::getEntry).toList();
     }
 
     /** Starts to sort the remaining chunks of the stage, and returns its batches by table id. Any thread may call it. */
@@ -64,6 +95,9 @@ final class OpenStages {
 
     /** See {@link PartitionReplica#prepareStage}. Any thread may call it. */
     CompletableFuture<?> prepareStage(long stageId, boolean includesPartialBatches) {
+        if (ranges.get(stageId) instanceof StagedRange range) {
+            return range.getPreparation();
+        }
         return CompletableFuture.allOf(LongStream.of(stageId, PartitionRecord.Chunk.getSecondPartId(stageId))
                 .mapToObj(id -> stages.getOrDefault(id, Map.of()))
                 .flatMap(stage -> stage.values().stream())
@@ -138,6 +172,9 @@ final class OpenStages {
     }
 
     void dropStage(long stageId) {
+        if (ranges.remove(stageId) instanceof StagedRange range) {
+            range.drop();
+        }
         Map<Integer, StagedTable> stage = stages.remove(stageId);
         if (stage != null) {
             stage.values().forEach(StagedTable::drop);

@@ -47,7 +47,7 @@ public final class PartitionReplica implements AutoCloseable {
         this.partition = manifest.partition();
         this.tasks = tasks;
         this.tables = new TableSet(tasks, manifest);
-        this.stages = new OpenStages(tasks, tables, manifest.stages());
+        this.stages = new OpenStages(tasks, tables, manifest.stages(), manifest.ranges());
         this.checkpointer = new Checkpointer(tasks, tables, stages, manifest, retainedCheckpoints);
         this.retainedCheckpoints = retainedCheckpoints;
         this.appliedTimestamp = manifest.timestamp();
@@ -174,6 +174,9 @@ public final class PartitionReplica implements AutoCloseable {
         for (ControlRecord record : controlRecords) {
             if (record instanceof ControlRecord.StageCommitted committed) {
                 commitFirstPart(committed);
+                if (stages.commitRange(committed.stageId(), entry.lastTimestamp(), horizon.since())) {
+                    checkpointer.recordCommittedStage();
+                }
                 checkpointer.recordAppliedBytes(stages.prepareCommit(committed.getLastPartId(), entry.lastTimestamp()));
             }
         }
@@ -315,6 +318,7 @@ public final class PartitionReplica implements AutoCloseable {
                                 OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
                 tables.releaseDroppedTables(horizon.since());
             }
+            case ControlRecord.RangeStaged range -> stages.openRange(Manifest.RangeEntry.create(range, partition), horizon.since());
             case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);
             case ControlRecord.StageDropped dropped -> {
                 stages.dropStage(dropped.stageId());

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplicaTasks(
         RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure, AtomicBoolean isOutOfSpace) {
+    private static final int PACING_INTERVAL_BYTES = 256 << 10;
+
     /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
     <T> CompletableFuture<T> submitTask(Executor pool, Callable<T> task) {
         return submitTask(pool, directory.tryPin(), task);
@@ -38,6 +40,19 @@ record ReplicaTasks(
 
     void executeMerge(Keyspace.Compaction merge) {
         executeWithOwnedRuns(pools.getMergePool(merge.inputBytes()), () -> merge.run(pools.mergePacer::pause));
+    }
+
+    /** Returns what a background scan calls for each entry, which counts as merging {@code entryBytes}. It blocks only under foreground load. */
+    Runnable createPacer(int entryBytes) {
+        int[] unreportedBytes = {0};
+        return () -> {
+            unreportedBytes[0] += entryBytes;
+            if (unreportedBytes[0] >= PACING_INTERVAL_BYTES) {
+                directory.checkOpen();
+                pools.paceUnderLoad(unreportedBytes[0]);
+                unreportedBytes[0] = 0;
+            }
+        };
     }
 
     private <T> CompletableFuture<T> submitTask(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {

@@ -51,6 +51,7 @@ public final class SpaceMeter {
             long keyspaceBytes = target.getKeyspace().estimateLiveBytes();
             maxKeyspaceBytes = Math.max(maxKeyspaceBytes, keyspaceBytes);
             byteCountsByTableId.merge(table.getId(), keyspaceBytes, Long::sum);
+            target.getKeyspace().measureDeletedBytes(this::addHistory);
             for (Layer layer : target.getKeyspace().getLayers()) {
                 unwrittenBytes += layer.getUnwrittenBytes();
                 if (layer instanceof RunLayer stored && stored.superseded() instanceof Run superseded) {

@@ -1,5 +1,7 @@
 package dev.tidemark.worker.partition;
 
+import java.util.LinkedHashMap;
+import dev.tidemark.worker.store.RangeDeletion;
 import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
 import dev.tidemark.commit.control.StaleCommit;
@@ -45,9 +47,10 @@ final class TableSet {
     /** Whether the replica has applied a {@link ControlRecord.DataUpgraded}. Until then, its derived keyspaces may be wrong. */
     private volatile boolean isUpgraded;
 
-    private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of());
+    private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of(), Map.of());
 
-    private record State(Catalog catalog, Map<Integer, StoredTable> tables, Map<Integer, Keyspace> keyspaces) {}
+    /** In {@code keyspaces}, the rows of a table precede its indexes. */
+    private record State(Catalog catalog, Map<Integer, StoredTable> tables, Map<Integer, Keyspace> keyspaces, Map<Integer, StoredTable> tablesByTargetId) {}
 
     TableSet(ReplicaTasks tasks, Manifest manifest) {
         this.tasks = tasks;
@@ -56,6 +59,7 @@ final class TableSet {
         this.backgroundChecks = new BackgroundChecks(tasks, this::recordDamage);
         this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
+        state.tables().values().forEach(updater::resumeDeletions);
         manifest.keyspaces().forEach((id, rows) -> {
             Manifest.KeyspaceEntry history = manifest.keyspaces().get(-id);
             if (id > 0 && history != null && !state.tables().containsKey(id)) {
@@ -78,7 +82,7 @@ final class TableSet {
 
     /** Returns {@link #getKeyspaces} and those of the {@link DroppedTables}. */
     Map<Integer, Keyspace> collectCheckpointedKeyspaces() {
-        Map<Integer, Keyspace> keyspaces = droppedTables.collectKeyspaces();
+        Map<Integer, Keyspace> keyspaces = new LinkedHashMap<>(droppedTables.collectKeyspaces());
         keyspaces.putAll(state.keyspaces());
         return keyspaces;
     }
@@ -210,6 +214,20 @@ final class TableSet {
         backgroundChecks.recordStage(table, timestamp);
     }
 
+    /** Deletes the range of {@code staged} at {@code timestamp}, and returns whether that sealed a memtable. {@code since} is the oldest readable timestamp. */
+    boolean commitRange(StoredTable table, StagedRange staged, long timestamp, long since) {
+        RangeDeletion deletion = staged.getEntry().createDeletion(table, timestamp);
+        StagedRange.Prepared prepared = staged.takePrepared(table);
+        backgroundChecks.checkRangeDeletion(table, deletion, staged.getEntry(), since);
+        boolean hasSealed = false;
+        if (deletion.rowCount() != 0) {
+            table.deleteRange(deletion);
+            hasSealed = updater.deleteRange(table, deletion, prepared);
+        }
+        staged.releaseRuns(prepared);
+        return hasSealed;
+    }
+
     /** Returns the bytes that the entry added to the memtables of derived keyspaces. */
     long finishEntry() {
         return updater.finishEntry();
@@ -223,7 +241,10 @@ final class TableSet {
     /** Returns what the keyspace {@code keyspaceId} may discard if readers need nothing before {@code horizon}. */
     Horizon getHorizon(int keyspaceId, Horizon horizon) {
         StoredTable historyOwner = state.tables().get(-keyspaceId);
-        return historyOwner == null ? horizon : historyOwner.getHistoryHorizon(horizon);
+        if (historyOwner != null) {
+            return historyOwner.getHistoryHorizon(horizon);
+        }
+        return state.tablesByTargetId().get(keyspaceId) instanceof StoredTable owner ? owner.getRowHorizon(horizon) : horizon;
     }
 
     private void bindTables(
@@ -231,7 +252,7 @@ final class TableSet {
             Map<Integer, Keyspace> retained,
             Map<Integer, Manifest.KeyspaceEntry> stored,
             long timestamp) {
-        Map<Integer, Keyspace> keyspaces = new HashMap<>();
+        Map<Integer, Keyspace> keyspaces = new LinkedHashMap<>();
         KeyspaceProvider provider = (id, options, needsBuild) -> keyspaces.computeIfAbsent(id, _ -> {
             Keyspace existing = retained.get(id);
             return existing != null ? existing : openKeyspace(options, stored.get(id), needsBuild);
@@ -239,7 +260,9 @@ final class TableSet {
         Map<Integer, StoredTable> tables = new HashMap<>();
         catalog.tables().forEach((id, definition) -> tables.put(id, new StoredTable(definition, provider, isUpgraded)));
         State previous = state;
-        state = new State(catalog, tables, keyspaces);
+        Map<Integer, StoredTable> tablesByTargetId = new HashMap<>();
+        tables.values().forEach(table -> table.getDeltaTargets().forEach(target -> tablesByTargetId.put(target.getId(), table)));
+        state = new State(catalog, tables, keyspaces, tablesByTargetId);
         previous.tables().forEach((id, table) -> {
             if (!tables.containsKey(id)) {
                 droppedTables.addTable(
@@ -267,6 +290,8 @@ final class TableSet {
         List<Layer> layers = entry.layers().stream()
                 .map(layer -> layer.openLayer(tasks.directory(), options))
                 .toList();
-        return new Keyspace(tasks.directory(), options, layers, entry.completeSince());
+        Keyspace keyspace = new Keyspace(tasks.directory(), options, layers, entry.completeSince());
+        keyspace.restoreDeletions(entry.deletions());
+        return keyspace;
     }
 }

@@ -147,7 +147,8 @@ final class ReadExecution {
                 return difference.read(token);
             }
         }
-        return new HistoryReader(table, page, afterTimestamp).read(token);
+        needsLongSort = isInline && table.getHistory().hasRangeDeletion(afterTimestamp, request.timestamp());
+        return needsLongSort ? token : new HistoryReader(table, page, afterTimestamp).read(token);
     }
 
     private @Nullable PageToken readSnapshot(PartitionReplica replica, StoredTable table, @Nullable PageToken token) {

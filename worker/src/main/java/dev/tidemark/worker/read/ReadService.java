@@ -167,6 +167,19 @@ public final class ReadService implements AutoCloseable {
         return response;
     }
 
+    /** Handles {@link WorkerProtocol#COUNT_RANGE} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> countRange(WorkerProtocol.CountRange request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        int partition = request.cursor().partition();
+        Runnable count = () -> completeRead(ReplicaAccess.read(replicas, partition, request.timestamp(), request.timestamp(),
+                replica -> RangeCounter.countPage(replica, request, RangeCounter.PAGE_ENTRY_COUNT)), response);
+        runGuarded(response, () -> {
+            checkServing(partition);
+            runWhenApplied(request.timestamp(), response, () -> enqueueRequest(writeScanPool, Cancellation::new, response, count));
+        });
+        return response;
+    }
+
     /** Handles {@link WorkerProtocol#PREPARE_STAGE} without blocking. */
     public CompletableFuture<WorkerProtocol.ReadResponse> prepareStage(WorkerProtocol.PrepareStage request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();

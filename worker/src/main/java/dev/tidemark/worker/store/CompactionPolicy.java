@@ -12,6 +12,9 @@ final class CompactionPolicy {
     /** All layers are merged when at least one entry in this many can be discarded. */
     private static final int GARBAGE_RATIO = 4;
 
+    /** The same share of deleted rows for range deletions, which add no tombstones to the entries. */
+    private static final int PURGE_RATIO = GARBAGE_RATIO - 1;
+
     /** The ratio while disk space is low, when rewriting is cheaper than refusing writes. */
     private static final int LOW_SPACE_GARBAGE_RATIO = 32;
     /** A deletion is large if it has at least one in this many entries, so a keyspace has at most this many. */
@@ -57,7 +60,7 @@ final class CompactionPolicy {
         if (endsWithOldest && hasExcessGarbage(stored, horizon, pressure)) {
             return stored;
         }
-        long entryCount = stored.stream().mapToLong(Layer::getEntryCount).sum();
+        long entryCount = countEntries(stored);
         for (int start = 0, end = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
             end = Math.max(start, end);
             while (end < stored.size() && !isRetainedLargeDeletion(stored.get(end), entryCount, horizon)) {
@@ -72,6 +75,30 @@ final class CompactionPolicy {
                 .filter(layer -> layer instanceof DeltaLayer delta && needsRewrite(delta))
                 .limit(1)
                 .toList();
+    }
+
+    /**
+     * Returns the oldest of {@code stored}, up to the newest that holds rows of range deletions, if merging them is worth the space that it
+     * frees. The oldest rows of a table thus expire without a rewrite of the newer layers.
+     */
+    static List<Layer> selectPurgeInputs(List<Layer> stored, RangeDeletions deletions, Horizon horizon, DiskSpace.Pressure pressure) {
+        if (deletions.needsFullPurge(stored, horizon.since())) {
+            return stored;
+        }
+        List<Layer> purgeable = deletions.listPurgeableLayers(stored, horizon.since());
+        if (purgeable.isEmpty()) {
+            return List.of();
+        }
+        List<Layer> inputs = stored.subList(stored.indexOf(purgeable.getFirst()), stored.size());
+        long deletedCount = deletions.estimateDeletedCount(inputs, horizon.since());
+        boolean isDue = pressure == DiskSpace.Pressure.NONE
+                ? 2 * deletedCount >= countEntries(inputs) || PURGE_RATIO * deletedCount >= countEntries(stored)
+                : LOW_SPACE_GARBAGE_RATIO * deletedCount >= countEntries(inputs);
+        return isDue ? inputs : List.of();
+    }
+
+    private static long countEntries(List<Layer> layers) {
+        return layers.stream().mapToLong(Layer::getEntryCount).sum();
     }
 
     /** Merging such a layer now would rewrite all the rows that a merge can discard once {@code since} has passed it. */
@@ -136,10 +163,10 @@ final class CompactionPolicy {
         return discardableCount > 0 && discardableCount * ratio >= entryCount;
     }
 
-    /** Estimates the size of {@code layers} after a merge in which each tombstone up to {@code since} removes itself and one entry. */
-    static long estimateLiveBytes(List<Layer> layers, long since) {
+    /** Estimates the size of {@code layers} after a merge in which each tombstone up to {@code since} removes itself and one entry, and each range deletion its rows. */
+    static long estimateLiveBytes(List<Layer> layers, RangeDeletions deletions, long since) {
         long byteCount = 0;
-        long liveCount = 0;
+        long liveCount = -deletions.estimateDeletedCount(layers, since);
         double maxEntryBytes = 0;
         for (Layer layer : layers) {
             byteCount += layer.getByteCount();

@@ -75,6 +75,11 @@ public abstract class Cursor {
         return Arrays.copyOfRange(key, keyLength - length, keyLength);
     }
 
+    /** Returns the primary key that the current entry of an index refers to. Its value is the length of that suffix. */
+    public final byte[] copyIndexedKey() {
+        return copyKeySuffix((int) readValue().readUnsigned());
+    }
+
     public final int getKeyLength() {
         return keyLength;
     }

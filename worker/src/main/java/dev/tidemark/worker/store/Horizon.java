@@ -10,6 +10,11 @@ package dev.tidemark.worker.store;
 public record Horizon(long since, long purgeTimestamp, long rowExpiryTimestamp) {
     public static final Horizon INITIAL = new Horizon(0, 0, 0);
 
+    /** Returns this horizon with a {@code since} of at most {@code maxSince}. */
+    public Horizon limitSince(long maxSince) {
+        return since <= maxSince ? this : new Horizon(maxSince, purgeTimestamp, rowExpiryTimestamp);
+    }
+
     /** Returns the timestamp below which {@code retention} discards even the current version of a key, or 0. */
     long getDiscardTimestamp(KeyspaceOptions.Retention retention) {
         return switch (retention) {

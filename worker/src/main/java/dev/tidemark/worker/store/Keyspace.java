@@ -1,5 +1,8 @@
 package dev.tidemark.worker.store;
 
+import java.util.function.BiConsumer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import dev.tidemark.core.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +32,12 @@ public final class Keyspace {
     private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
+
+    /** Readers take it before {@link #layers}, because a deletion ends only after the layers no longer need it. */
+    private volatile RangeDeletions deletions = RangeDeletions.NONE;
+
+    /** The rows of the table, if this is one of its indexes. */
+    private volatile @Nullable Keyspace indexedRows;
 
     private volatile Coverage coverage;
     private volatile boolean dropped;
@@ -83,8 +92,15 @@ public final class Keyspace {
         if (dropped) {
             return null;
         }
+        RetainedLayers rows = null;
+        if (!deletions.listUnfinished().isEmpty()) {
+            rows = Objects.requireNonNull(indexedRows).retainLayers();
+            if (rows == null) {
+                return null;
+            }
+        }
         layers.forEach(layer -> layer.getRuns().forEach(Run::retain));
-        return new RetainedLayers(directory, layers, options.kind());
+        return new RetainedLayers(directory, layers, options.kind(), deletions, rows);
     }
 
     public boolean isDropped() {
@@ -92,7 +108,43 @@ public final class Keyspace {
     }
 
     public Snapshot openSnapshot(long timestamp) {
-        return new Snapshot(layers, options.kind(), timestamp);
+        DeletionMask mask = createMask(timestamp);
+        return new Snapshot(layers, options.kind(), timestamp).applyMask(mask);
+    }
+
+    /** Returns a scan of {@code snapshot}, which must be of this keyspace, and not of sums. */
+    public RangeScan openScan(Snapshot snapshot) {
+        return new RangeScan(snapshot, deletedRanges);
+    }
+
+    public RangeDeletions getDeletions() {
+        return deletions;
+    }
+
+    /** Sets the deletions of a checkpoint, before any other call. */
+    public void restoreDeletions(List<RangeDeletion> stored) {
+        deletions = RangeDeletions.of(stored);
+        deletions.listEffective(Long.MAX_VALUE).forEach(this::skipDeletedRange);
+    }
+
+    /** Makes this keyspace an index of {@code rows}. */
+    public void setIndexedRows(Keyspace rows) {
+        indexedRows = rows;
+    }
+
+    /** Adds {@code deletion}, which is newer than every version. Apply thread only. */
+    public synchronized void addDeletion(RangeDeletion deletion) {
+        if (deletion.test() == RangeDeletion.Test.LOOK_UP) {
+            sealMemtable();
+        }
+        deletions = deletions.append(deletion);
+        skipDeletedRange(deletion);
+    }
+
+    /** Replaces the unfinished deletion at {@code timestamp} by its tombstones, and takes ownership of {@code deltaRuns}. */
+    public synchronized void finishDeletion(List<Run> deltaRuns, long timestamp) {
+        insertDeltaLayer(countNewerLayers(layers, timestamp), deltaRuns, timestamp);
+        deletions = deletions.remove(timestamp);
     }
 
     public RangeScan openScan(long timestamp) {
@@ -128,7 +180,11 @@ public final class Keyspace {
 
     /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
     public @Nullable Cursor findUnsealedVersion(byte[] key) {
-        return memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
+        Cursor version = memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
+        if (version != null && createMask(Long.MAX_VALUE) instanceof DeletionMask mask && mask.isDeleted(memtable, version)) {
+            version.setValue(null);
+        }
+        return version;
     }
 
     /** Returns the heap that the writable and the sealed memtables occupy. */
@@ -141,7 +197,21 @@ public final class Keyspace {
 
     /** Estimates the size of the stored layers once all deleted rows are discarded. */
     public long estimateLiveBytes() {
-        return CompactionPolicy.estimateLiveBytes(getStoredLayers(), Long.MAX_VALUE);
+        return CompactionPolicy.estimateLiveBytes(getStoredLayers(), deletions, Long.MAX_VALUE);
+    }
+
+    /** Estimates the bytes that a merge can discard once {@code since} has reached each range deletion. */
+    public void measureDeletedBytes(BiConsumer<Long, Long> byteCountsByTimestamp) {
+        RangeDeletions current = deletions;
+        List<Layer> purgeable = current.listPurgeableLayers(getStoredLayers(), Long.MAX_VALUE);
+        long remainingCount = current.estimateDeletedCount(purgeable, Long.MAX_VALUE);
+        double entryBytes = (double) purgeable.stream().mapToLong(Layer::getByteCount).sum()
+                / Math.max(1, purgeable.stream().mapToLong(Layer::getEntryCount).sum());
+        for (RangeDeletion deletion : current.listAll().reversed()) {
+            long rowCount = Math.min(remainingCount, deletion.rowCount());
+            remainingCount -= rowCount;
+            byteCountsByTimestamp.accept(deletion.timestamp(), (long) (rowCount * entryBytes));
+        }
     }
 
     /** Starts a new memtable and returns the other layers, which are all immutable. Apply thread only. */
@@ -216,7 +286,7 @@ public final class Keyspace {
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
     public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
-        RunLayer result = new LayerMerger(directory, options, horizon, _ -> {}).mergeLayers(List.of(sealed), false);
+        RunLayer result = new LayerMerger(directory, options, limitHorizon(horizon), deletions, _ -> {}).mergeLayers(List.of(sealed), false);
         replaceLayers(List.of(sealed), result);
         return result;
     }
@@ -226,21 +296,25 @@ public final class Keyspace {
      * runs until it ends, so they outlive a {@link #drop} however late it starts. While a long merge runs, the layers that
      * are newer than its inputs can still be merged.
      */
-    public synchronized @Nullable Compaction planCompaction(Horizon horizon) {
+    public synchronized @Nullable Compaction planCompaction(Horizon readerHorizon) {
+        Horizon horizon = limitHorizon(readerHorizon);
         if (dropped) {
             return null;
         }
         discardUnreadableRuns(horizon);
-        List<Layer> stored = getStoredLayers();
-        boolean isBuilt = coverage.since() != Coverage.NONE;
-        Coverage.TimestampRange catchUp = coverage.catchUp();
-        if (catchUp == null) {
-            return planMerge(stored, isBuilt, horizon);
+        if (coverage.getCompleteSince() != Coverage.NONE) {
+            deletions = deletions.removePurged(layers, horizon.since());
         }
-        // No merge may span the position at which the catch-up will insert its layer.
-        int newerCount = countNewerLayers(stored, catchUp.last());
-        Compaction newerMerge = planMerge(stored.subList(0, newerCount), false, horizon);
-        return newerMerge != null ? newerMerge : planMerge(stored.subList(newerCount, stored.size()), true, horizon);
+        // No merge may span a position at which a background task will insert its layer.
+        List<Layer> remaining = getStoredLayers();
+        for (long timestamp : listMissingLayerTimestamps().descendingSet()) {
+            int newerCount = countNewerLayers(remaining, timestamp);
+            if (planMerge(remaining.subList(0, newerCount), false, horizon) instanceof Compaction merge) {
+                return merge;
+            }
+            remaining = remaining.subList(newerCount, remaining.size());
+        }
+        return planMerge(remaining, coverage.since() != Coverage.NONE, horizon);
     }
 
     /** Returns whether reads visit so many layers that merges should run at full speed. */
@@ -259,24 +333,62 @@ public final class Keyspace {
         layers.forEach(layer -> directory.releaseRuns(layer.getRuns()));
     }
 
+    private NavigableSet<Long> listMissingLayerTimestamps() {
+        NavigableSet<Long> timestamps = new TreeSet<>();
+        deletions.listUnfinished().forEach(deletion -> timestamps.add(deletion.timestamp()));
+        if (coverage.catchUp() instanceof Coverage.TimestampRange catchUp) {
+            timestamps.add(catchUp.last());
+        }
+        return timestamps;
+    }
+
+    /** An unfinished deletion tells entries apart by their timestamps, so merges must keep those. */
+    private Horizon limitHorizon(Horizon horizon) {
+        List<RangeDeletion> unfinished = deletions.listUnfinished();
+        return unfinished.isEmpty() ? horizon : horizon.limitSince(unfinished.getFirst().timestamp() - 1);
+    }
+
+    /** The caller must read {@link #layers} afterwards. */
+    private @Nullable DeletionMask createMask(long timestamp) {
+        RangeDeletions current = deletions;
+        Keyspace rows = indexedRows;
+        if (rows == null || current.listUnfinished().isEmpty()) {
+            return DeletionMask.create(current, timestamp, null);
+        }
+        // The rows stay readable before a deletion only until it has finished, so they are captured first.
+        RangeDeletions rowDeletions = rows.deletions;
+        RetainedLayers pinnedRows = new RetainedLayers(directory, rows.layers, rows.options.kind(), rowDeletions, null);
+        return DeletionMask.create(deletions, timestamp, pinnedRows::openSnapshot);
+    }
+
+    private void skipDeletedRange(RangeDeletion deletion) {
+        if (deletion.test() == RangeDeletion.Test.KEY) {
+            DeletedRange range = new DeletedRange(deletion.range().lower(), deletion.range().upper(), deletion.timestamp());
+            deletedRanges.addRange(range);
+            deletedTails.addRange(range);
+        }
+    }
+
     private @Nullable Compaction planMerge(List<Layer> adjacent, boolean includesOldest, Horizon horizon) {
         List<Layer> candidates = adjacent.stream()
                 .takeWhile(layer -> !mergingLayers.contains(layer))
                 .toList();
         boolean endsWithOldest = includesOldest && candidates.size() == adjacent.size();
         DiskSpace.Pressure pressure = directory.getSpace().getPressure();
-        List<Layer> inputs = CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure);
-        if (inputs.isEmpty() && mergingLayers.isEmpty() && coverage.catchUp() == null) {
+        List<Layer> purged = endsWithOldest ? CompactionPolicy.selectPurgeInputs(candidates, deletions, horizon, pressure) : List.of();
+        List<Layer> inputs = purged.isEmpty() ? CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure) : purged;
+        if (inputs.isEmpty() && mergingLayers.isEmpty() && listMissingLayerTimestamps().isEmpty()) {
             inputs = scanCosts.selectInputs(adjacent);
         }
         if (inputs.isEmpty()) {
             return null;
         }
         boolean discardsTombstones = endsWithOldest && inputs.getLast() == adjacent.getLast();
-        long outputBytes = CompactionPolicy.estimateLiveBytes(inputs, discardsTombstones ? horizon.since() : 0);
+        long outputBytes = CompactionPolicy.estimateLiveBytes(inputs, deletions, discardsTombstones ? horizon.since() : 0);
         boolean freesSpace = discardsTombstones
                 && (options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS
-                        || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
+                        || !purged.isEmpty()
+ || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
         if (directory.tryClaimSpace(
                 outputBytes, freesSpace || needsUnpacedMerges() || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
             return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
@@ -317,6 +429,7 @@ public final class Keyspace {
     private Compaction createCompaction(
             List<Layer> inputs, boolean includesOldest, Horizon horizon, long claimedBytes) {
         mergingLayers.addAll(inputs);
+        RangeDeletions applied = deletions;
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
@@ -326,7 +439,7 @@ public final class Keyspace {
                 if (!dropped) {
                     replaceLayers(
                             inputs,
-                            new LayerMerger(directory, options, horizon, pacer).mergeLayers(inputs, includesOldest));
+                            new LayerMerger(directory, options, horizon, applied, pacer).mergeLayers(inputs, includesOldest));
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);
@@ -352,7 +465,7 @@ public final class Keyspace {
                     && stored.maxTimestamp() <= horizon.since()) {
                 replaceLayers(
                         List.of(layer),
-                        new RunLayer(stored.newest().retain(), null, stored.minTimestamp(), stored.maxTimestamp()));
+                        new RunLayer(stored.newest().retain(), null, stored.minTimestamp(), stored.maxTimestamp(), stored.purgeTimestamp()));
             }
         }
     }

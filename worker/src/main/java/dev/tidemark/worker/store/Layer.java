@@ -10,6 +10,11 @@ public sealed interface Layer permits Memtable, RunLayer, DeltaLayer {
 
     long getMaxTimestamp();
 
+    /** Returns the timestamp of the newest {@link RangeDeletion} that a merge has applied to the layer, or 0. */
+    default long getPurgeTimestamp() {
+        return 0;
+    }
+
     long getByteCount();
 
     /** Returns about how much the next checkpoint will write for this layer. */

@@ -16,9 +16,13 @@ final class LayerMerger {
     /** Whether versions at or before {@link #since} are stored with timestamp 0, which takes one byte. */
     private final boolean erasesOldTimestamps;
 
+    /** The range deletions up to {@link #since}. */
+    private final @Nullable DeletionMask mask;
+
     private int unreportedBytes;
 
-    LayerMerger(RunDirectory directory, KeyspaceOptions options, Horizon horizon, IntConsumer pacer) {
+    LayerMerger(RunDirectory directory, KeyspaceOptions options, Horizon horizon, RangeDeletions deletions, IntConsumer pacer) {
+        this.mask = DeletionMask.create(deletions, horizon.since(), null);
         this.pacer = pacer;
         this.directory = directory;
         this.options = options;
@@ -33,7 +37,8 @@ final class LayerMerger {
         try (LayerWriter writer = new LayerWriter(directory, options.getBloomKeyCount(entryCount))) {
             writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
             long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
-            return writer.finishLayer(minTimestamp, inputs.getFirst().getMaxTimestamp());
+            long purgeTimestamp = inputs.stream().mapToLong(Layer::getPurgeTimestamp).reduce(mask == null ? 0 : mask.getNewestTimestamp(), Math::max);
+            return writer.finishLayer(minTimestamp, inputs.getFirst().getMaxTimestamp(), purgeTimestamp);
         }
     }
 
@@ -47,7 +52,7 @@ final class LayerMerger {
                     writer.appendEntry(versions, versions.timestamp);
                 }
             }
-            return writer.finishLayer(layer.minTimestamp(), lastTimestamp);
+            return writer.finishLayer(layer.minTimestamp(), lastTimestamp, layer.purgeTimestamp());
         }
     }
 
@@ -66,6 +71,10 @@ final class LayerMerger {
             }
             long timestamp = versions.timestamp;
             boolean isLastVisible = timestamp <= since;
+            if (isLastVisible && mask != null && mask.isDeleted(inputs.get(versions.getInputIndex()), versions)) {
+                // An older layer may hold a version that is outside the range.
+                versions.setValue(null);
+            }
             if (timestamp >= expiryTimestamp && !(isLastVisible && discardsTombstones && versions.isTombstone())) {
                 writer.appendEntry(versions, isLastVisible && erasesOldTimestamps ? 0 : timestamp);
             }
@@ -110,11 +119,11 @@ final class LayerMerger {
             superseded.append(entry, timestamp);
         }
 
-        RunLayer finishLayer(long minTimestamp, long maxTimestamp) {
+        RunLayer finishLayer(long minTimestamp, long maxTimestamp, long purgeTimestamp) {
             Run newestRun = newest.finish();
             try {
                 return new RunLayer(
-                        newestRun, superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp);
+                        newestRun, superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp, purgeTimestamp);
             } catch (DiskFullException e) {
                 directory.releaseRuns(List.of(newestRun));
                 throw e;

@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param newest one entry for each key
  * @param superseded the other versions, if there are any
  */
-public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp) implements Layer {
+public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp, long purgeTimestamp) implements Layer {
+    @Override
+    public long getPurgeTimestamp() {
+        return purgeTimestamp;
+    }
+
     /** Writes a copy of this layer without the versions after {@code lastTimestamp}. */
     public RunLayer copyVersionsUpTo(RunDirectory directory, long lastTimestamp) {
         return LayerMerger.copyVersionsUpTo(directory, this, lastTimestamp);

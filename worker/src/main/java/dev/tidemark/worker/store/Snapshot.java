@@ -11,6 +11,8 @@ public final class Snapshot {
     private final List<Layer> layers;
     private final ValueKind kind;
     private final long timestamp;
+    private @Nullable DeletionMask mask;
+
     /** For each layer, the cursor of the previous look-up, whose buffers and current block the next one reuses. */
     private final @Nullable Cursor[] lookUpCursors;
 
@@ -19,6 +21,12 @@ public final class Snapshot {
         this.kind = kind;
         this.timestamp = timestamp;
         this.lookUpCursors = new Cursor[layers.size()];
+    }
+
+    /** Makes this new snapshot treat the versions that {@code newMask} selects as tombstones, and returns it. */
+    Snapshot applyMask(@Nullable DeletionMask newMask) {
+        mask = newMask;
+        return this;
     }
 
     public long getTimestamp() {
@@ -43,7 +51,8 @@ public final class Snapshot {
         List<Cursor> cursors = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
-                cursors.add(VisibleCursor.open(layer, timestamp));
+                Cursor visible = VisibleCursor.open(layer, timestamp);
+                cursors.add(mask == null ? visible : mask.maskCursor(layer, visible));
             }
         }
         if (cursors.size() == 1) {
@@ -106,7 +115,7 @@ public final class Snapshot {
             Cursor version = findVersion(index, key, keyHash);
             if (version != null) {
                 if (kind instanceof ValueKind.Replacing) {
-                    return version.copyValue();
+                    return mask != null && mask.isDeleted(layers.get(index), version) ? null : version.copyValue();
                 }
                 sum = kind.addDeltas(sum, version.copyValue());
             }

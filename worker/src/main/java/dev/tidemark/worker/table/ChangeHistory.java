@@ -1,5 +1,9 @@
 package dev.tidemark.worker.table;
 
+import java.util.Arrays;
+import dev.tidemark.core.ByteWriter;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.SingleEntryCursor;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
@@ -16,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>position</em> is a timestamp followed by a primary key, and is the same on every replica. A small transaction
  * is stored under its positions. A staged one shares the delta runs of the table's rows, which are ordered by primary key,
- * so it is not copied.
+ * so it is not copied. A range deletion is not stored at all: its changes are the rows in its range just before it.
  */
-public record ChangeHistory(Keyspace keyspace) {
+public record ChangeHistory(Keyspace keyspace, StoredTable table) {
     static KeyspaceOptions createOptions(ValueKind deltaKind) {
         return new KeyspaceOptions(deltaKind, false, KeyspaceOptions.Retention.TIME_ORDERED);
     }
@@ -37,15 +41,64 @@ public record ChangeHistory(Keyspace keyspace) {
     /**
      * Visits the changes from {@code position} to {@code lastTimestamp}, and returns the position of the first one for which
      * {@code visitor} returns false. The value of a change is a {@link DiffList} of rows, except in an accumulation table.
+     * The list is empty for the keys that it passes over within a range deletion.
      */
     public byte @Nullable [] scanChanges(byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
-        return scanLayers(keyspace.getLayers(), position, lastTimestamp, visitor);
+        return scanChanges(keyspace.getLayers(), position, lastTimestamp, visitor);
     }
 
-    /** Like {@link #scanChanges}, over {@code layers} of a history. */
+    /** Returns whether a scan of the changes in {@code (afterTimestamp, lastTimestamp]} may sort many keys before it visits one. */
+    public boolean hasRangeDeletion(long afterTimestamp, long lastTimestamp) {
+        return !listDeletions(afterTimestamp, lastTimestamp).isEmpty();
+    }
+
+    /** The same over {@code layers} of this history. */
+    byte @Nullable [] scanChanges(List<Layer> layers, byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
+        byte[] start = position;
+        for (RangeDeletion deletion : listDeletions(getTimestamp(position) - 1, lastTimestamp)) {
+            long timestamp = deletion.timestamp();
+            byte[] stop = scanLayers(layers, start, timestamp - 1, visitor);
+            if (stop == null) {
+                byte[] firstKey = getTimestamp(start) == timestamp ? Arrays.copyOfRange(start, Long.BYTES, start.length) : new byte[0];
+                stop = scanDeletion(deletion, firstKey, visitor);
+            }
+            if (stop != null) {
+                return stop;
+            }
+            start = encodePosition(timestamp + 1, new byte[0]);
+        }
+        return scanLayers(layers, start, lastTimestamp, visitor);
+    }
+
+    private byte @Nullable [] scanDeletion(RangeDeletion deletion, byte[] firstKey, Predicate<Cursor> visitor) {
+        long timestamp = deletion.timestamp();
+        ByteWriter diffList = new ByteWriter(128);
+        SingleEntryCursor change = new SingleEntryCursor();
+        try (RangeRows rows = new RangeRows(table, deletion, timestamp - 1)) {
+            byte[] stopKey = rows.scanRows(firstKey, (key, row) -> {
+                diffList.reset();
+                if (row != null) {
+                    DiffList.write(diffList, row, -1);
+                }
+                change.setEntry(encodePosition(timestamp, key), timestamp, diffList);
+                return visitor.test(change);
+            });
+            return stopKey == null ? null : encodePosition(timestamp, stopKey);
+        }
+    }
+
+    private List<RangeDeletion> listDeletions(long afterTimestamp, long lastTimestamp) {
+        return table.getKeyspace().getDeletions().listBetween(afterTimestamp, lastTimestamp);
+    }
+
+    private static long getTimestamp(byte[] position) {
+        return ByteBuffer.wrap(position).getLong();
+    }
+
+    /** Like {@link #scanChanges}, over {@code layers} of a history, and without the range deletions. */
     static byte @Nullable [] scanLayers(
             List<Layer> layers, byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
-        long firstTimestamp = ByteBuffer.wrap(position).getLong();
+        long firstTimestamp = getTimestamp(position);
         for (Layer layer : layers.reversed()) {
             if (layer.getMaxTimestamp() < firstTimestamp || layer.getMinTimestamp() > lastTimestamp) {
                 continue;
@@ -72,6 +125,9 @@ public record ChangeHistory(Keyspace keyspace) {
             if (overlap > 0) {
                 count += (double) layer.getEntryCount() * overlap / (end - start);
             }
+        }
+        for (RangeDeletion deletion : listDeletions(afterTimestamp, lastTimestamp)) {
+            count += deletion.rowCount();
         }
         return (long) count;
     }

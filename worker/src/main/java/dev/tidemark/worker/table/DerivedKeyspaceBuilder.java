@@ -1,5 +1,6 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.worker.store.RangeDeletion;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.ByteWriter;
@@ -87,12 +88,30 @@ public final class DerivedKeyspaceBuilder {
                 return;
             }
             byte[] start = ChangeHistory.encodePosition(range.first(), new byte[0]);
-            ChangeHistory.scanLayers(history.layers(), start, range.last(), change -> {
+            table.getHistory().scanChanges(history.layers(), start, range.last(), change -> {
                 DiffList.forEach(change.readValue(), this::addUpdate);
                 return !isStopped;
             });
         }
         finishLayer(target.getKeyspace()::finishCatchUp);
+    }
+
+    /** Adds the tombstones of the unfinished {@code deletion}. It calls {@code pacer} for each row that it reads. */
+    public void finishDeletion(RangeDeletion deletion, Runnable pacer) {
+        isCatchUp = true;
+        if (target.getKeyspace().getCoverage().isAbandoned()) {
+            return;
+        }
+        try (RangeRows rows = new RangeRows(table, deletion, deletion.timestamp() - 1)) {
+            rows.scanRows(new byte[0], (_, row) -> {
+                pacer.run();
+                if (row != null) {
+                    addUpdate(row, -1);
+                }
+                return !isStopped;
+            });
+        }
+        finishLayer(runs -> target.getKeyspace().finishDeletion(runs, deletion.timestamp()));
     }
 
     private void addUpdate(byte[] encodedRow, long diff) {

@@ -1,5 +1,10 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.worker.store.DiffList;
+import com.google.common.hash.Hashing;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.RangeMatcher;
+import dev.tidemark.core.Row;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.RetainedLayers;
@@ -45,6 +50,28 @@ public final class HistoryCheck implements AutoCloseable {
         return hasMissedWrite
                 ? OptionalLong.of(timestamp)
                 : findInvalidChange(timestamp - 1, timestamp, SAMPLED_CHANGE_COUNT);
+    }
+
+    /**
+     * Returns whether the changes of the rows in the range of {@code deletion} since {@code snapshotTimestamp} differ from the corrections of its
+     * stage, whose sum of {@link #hashUpdate} is {@code correctionHash}. It returns false if they are too many to compare.
+     */
+    public boolean hasMissedCorrection(RangeDeletion deletion, long snapshotTimestamp, long correctionHash) {
+        long lastTimestamp = deletion.timestamp() - 1;
+        RangeMatcher matcher = new RangeMatcher(deletion);
+        AtomicLong sum = new AtomicLong(correctionHash);
+        AtomicLong visitedCount = new AtomicLong();
+        byte[] start = ChangeHistory.encodePosition(snapshotTimestamp + 1, new byte[0]);
+        byte[] unreadPosition = ChangeHistory.scanLayers(history.layers(), start, lastTimestamp, change -> {
+            DiffList.forEach(change.readValue(), (row, diff) -> sum.addAndGet(matcher.matchesRow(row) ? hashUpdate(table, Row.wrapEncoded(row), diff) : 0));
+            return visitedCount.incrementAndGet() < MAX_WINDOW_CHANGE_COUNT;
+        });
+        return unreadPosition == null && rows.deletions().listBetween(snapshotTimestamp, lastTimestamp).isEmpty() && sum.get() != 0;
+    }
+
+    /** Returns a hash whose sum over updates that cancel is 0. Manifests store such sums. */
+    public static long hashUpdate(StoredTable table, Row row, long diff) {
+        return diff * Hashing.farmHashFingerprint64().hashBytes(table.decodeRow(row.getEncoded()).getEncoded()).asLong();
     }
 
     @Override

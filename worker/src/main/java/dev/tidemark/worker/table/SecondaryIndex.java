@@ -33,7 +33,7 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
 
     /** Returns the primary key of the row that the index entry {@code entry} refers to. */
     public static byte[] getPrimaryKey(Cursor entry) {
-        return entry.copyKeySuffix((int) entry.readValue().readUnsigned());
+        return entry.copyIndexedKey();
     }
 
     /** Returns whether an entry may be out of order among its neighbors, because its columns were not stored whole. */

@@ -1,5 +1,8 @@
 package dev.tidemark.worker.table;
 
+import com.google.common.collect.Iterables;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.commit.format.RowRange;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a table under one version of its definition. Any thread may read it. */
 public final class StoredTable implements DeltaTarget {
+    private static final int MAX_UNFINISHED_DELETION_COUNT = 8;
+
     private final TableDefinition definition;
     private final Keyspace rows;
     private final ChangeHistory history;
@@ -50,7 +55,7 @@ public final class StoredTable implements DeltaTarget {
         this.definition = definition;
         this.rows = provider.getKeyspace(definition.id(), createRowOptions(definition), false);
         this.history = new ChangeHistory(provider.getKeyspace(
-                getHistoryId(), ChangeHistory.createOptions(rows.getOptions().kind()), false));
+                getHistoryId(), ChangeHistory.createOptions(rows.getOptions().kind()), false), this);
         // Changes of an accumulation table carry differences, from which no index entry or aggregate follows.
         if (!isAdditive()) {
             createDerivedKeyspaces(provider);
@@ -102,9 +107,60 @@ public final class StoredTable implements DeltaTarget {
             Coverage coverage = derived.getKeyspace().getCoverage();
             since = coverage.isAbandoned() ? since : Math.min(since, coverage.getFirstMissingTimestamp() - 1);
         }
-        return since == horizon.since()
-                ? horizon
-                : new Horizon(since, horizon.purgeTimestamp(), horizon.rowExpiryTimestamp());
+        return horizon.limitSince(since);
+    }
+
+    /** Returns {@code horizon}, or an earlier one if a derived keyspace has yet to read the rows of a range deletion. It applies to all but the history. */
+    public Horizon getRowHorizon(Horizon horizon) {
+        Horizon limited = horizon;
+        for (DerivedKeyspace derived : derivedKeyspaces) {
+            Coverage coverage = derived.getKeyspace().getCoverage();
+            if (!coverage.isAbandoned()) {
+                List<RangeDeletion> deferred = rows.getDeletions().listBetween(coverage.getFirstMissingTimestamp() - 1, horizon.since());
+                for (RangeDeletion deletion : Iterables.concat(deferred, derived.getKeyspace().getDeletions().listUnfinished())) {
+                    limited = limited.limitSince(deletion.timestamp() - 1);
+                }
+            }
+        }
+        return limited;
+    }
+
+    /** Returns false while a further range deletion would slow reads, or add to a backlog of background passes. */
+    public boolean acceptsRangeDeletion() {
+        return deltaTargets.stream()
+                .filter(target -> !target.getKeyspace().getCoverage().isAbandoned())
+                .map(target -> target.getKeyspace().getDeletions())
+                .noneMatch(deletions -> deletions.isFull() || deletions.listUnfinished().size() >= MAX_UNFINISHED_DELETION_COUNT);
+    }
+
+    /** Returns the table or an index in which {@code range} is contiguous, and that holds all rows at {@code timestamp}, if any. */
+    public @Nullable DeltaTarget findRangeSource(RowRange range, long timestamp) {
+        return readSources.stream()
+                .filter(source -> isContiguous(range, source) && source.getKeyspace().getCoverage().contains(timestamp))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the indexes and aggregates whose keys do not tell whether a row is in {@code range}. */
+    public List<DerivedKeyspace> listUnmaskedKeyspaces(RowRange range) {
+        return derivedKeyspaces.stream().filter(derived -> !isContiguous(range, derived)).toList();
+    }
+
+    /** Applies {@code deletion} to the rows, the history and the indexes in which its range is contiguous. Apply thread only. */
+    public void deleteRange(RangeDeletion deletion) {
+        for (DeltaTarget target : deltaTargets) {
+            if (isContiguous(deletion.range(), target) && !target.getKeyspace().getCoverage().isDeferred()) {
+                target.getKeyspace().addDeletion(deletion.withTest(RangeDeletion.Test.KEY));
+            } else if (target.getId() == getId()) {
+                rows.addDeletion(deletion.withTest(RangeDeletion.Test.VALUE));
+            }
+        }
+    }
+
+    private boolean isContiguous(RowRange range, DeltaTarget target) {
+        return target instanceof SecondaryIndex index
+                ? range.isContiguousIn(index.listKeyColumns(definition))
+                : target.getId() == getId() && range.isContiguousIn(definition.primaryKey());
     }
 
     /** Returns the rows and the derived keyspaces. */
@@ -297,8 +353,9 @@ public final class StoredTable implements DeltaTarget {
 
     private void createDerivedKeyspaces(KeyspaceProvider provider) {
         for (TableDefinition.Index index : definition.indexes()) {
-            derivedKeyspaces.add(
-                    new SecondaryIndex(index, provider.getKeyspace(index.id(), SecondaryIndex.OPTIONS, true)));
+            Keyspace entries = provider.getKeyspace(index.id(), SecondaryIndex.OPTIONS, true);
+            entries.setIndexedRows(rows);
+            derivedKeyspaces.add(new SecondaryIndex(index, entries));
         }
         for (TableDefinition.LocalAccumulation local : definition.accumulations()) {
             KeyspaceOptions options =

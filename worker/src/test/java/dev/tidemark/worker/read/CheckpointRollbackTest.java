@@ -309,7 +309,7 @@ class CheckpointRollbackTest {
         }
     }
 
-    private static ClusterState computeState(TestLog log) {
+    static ClusterState computeState(TestLog log) {
         ClusterState state = ClusterState.INITIAL;
         for (LogEntry entry : log.listEntriesAfter(0)) {
             state = state.applyEntry(entry.lastTimestamp(), entry.control());

@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
@@ -54,7 +56,8 @@ final class RandomHistory {
     private final Map<Long, Row> totals = new HashMap<>();
     private final NavigableMap<Long, Map<Integer, List<Row>>> versions = new TreeMap<>();
     private final Map<Long, OpenStage> stages = new TreeMap<>();
-    private int nextId = TestSchema.FIRST_FREE_ID;
+    private final Map<Long, RowRange> rangesByStageId = new HashMap<>();
+    private int nextId =  TestSchema.FIRST_FREE_ID;
     private long since;
 
     /** What a stage is meant to write, and what its chunks sum to so far. */
@@ -120,6 +123,19 @@ final class RandomHistory {
         log.appendEntry();
     }
 
+    /** Opens a stage that deletes {@code range}, which holds {@code rows} at {@code timestamp}. Later entries correct it, and commit or drop it. */
+    void appendRangeDeletion(RowRange range, long timestamp, List<Row> rows, KeyBounds primaryKeys) {
+        long stageId = nextId++;
+        OpenStage stage = new OpenStage(new HashMap<>(), new Multiset<>(), new ArrayList<>());
+        stages.put(stageId, stage);
+        rangesByStageId.put(stageId, range);
+        rows.forEach(row -> stage.stagedItems().add(row, -1));
+        log.appendEntry(new ControlRecord.RangeStaged(stageId, ITEMS_ID, range, timestamp, primaryKeys, List.of((long) rows.size())));
+        if (random.nextBoolean()) {
+            endStage(stageId);
+        }
+    }
+
     private void appendTransactions() {
         for (int remaining = 1 + random.nextInt(12); remaining > 0; remaining--) {
             List<RowChange> changes = new ArrayList<>();
@@ -145,6 +161,11 @@ final class RandomHistory {
         }
         long stageId = drawStageId();
         OpenStage stage = stages.get(stageId);
+        if (rangesByStageId.containsKey(stageId)) {
+            addCorrections(stageId);
+            log.appendEntry();
+            return;
+        }
         stage.targetRows().putAll(drawTargetRows());
         addCorrections(stageId);
         List<Update> totalUpdates =
@@ -157,6 +178,12 @@ final class RandomHistory {
     /** Stages the updates that bring the sum of the chunks to the difference between the target and the current rows. */
     private void addCorrections(long stageId) {
         OpenStage stage = stages.get(stageId);
+        if (rangesByStageId.get(stageId) instanceof RowRange range) {
+            stage.targetRows().clear();
+            items.values().stream()
+                    .filter(row -> range.toCondition().matches(padItem(row)))
+                    .forEach(row -> stage.targetRows().put(row.getLong(TestSchema.ID), Optional.empty()));
+        }
         Multiset<Row> corrections = new Multiset<>();
         stage.stagedItems().forEach((row, diff) -> corrections.add(row, -diff));
         stage.targetRows().forEach((id, target) -> {
@@ -175,7 +202,10 @@ final class RandomHistory {
             log.appendEntry();
             return;
         }
-        long stageId = drawStageId();
+        endStage(drawStageId());
+    }
+
+    private void endStage(long stageId) {
         if (random.nextInt(5) == 0) {
             log.appendEntry(new ControlRecord.StageDropped(stageId));
         } else {

@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.sql.catalog.TableDefinition;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
@@ -63,6 +65,17 @@ record RandomReads(Random random, RandomHistory history) {
                 drawCondition(columns, this::getValueCount),
                 random.nextInt(3) == 0 ? filter : null,
                 reduction);
+    }
+
+    /** Returns the range of a DELETE, or null if the drawn condition is none. It may be of the last column, which older rows lack. */
+    RowRange drawRange() {
+        TableDefinition table = history.getTable(TestSchema.ITEMS_ID);
+        if (table.columns().getLast().missingValue() instanceof Long value && random.nextInt(12) == 0) {
+            return new RowRange(List.of(table.columns().size() - 1), KeyCodec.encode(value), KeyCodec.encode(value + 1));
+        }
+        List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
+        KeyCondition condition = drawCondition(columns, this::getValueCount);
+        return condition instanceof KeyCondition.All && random.nextInt(4) > 0 ? null : RowRange.fromCondition(condition);
     }
 
     private List<SortKey> drawOrder() {

@@ -1,5 +1,9 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.commit.format.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.EncodedChanges;
@@ -43,6 +47,8 @@ class ReplicaModelTest {
     private List<TestReplica> replicas;
     private boolean stagesDeletions;
     private int referenceCount;
+    private boolean deletesRanges;
+    private int rangeCount;
     private boolean losesIndexes;
     private int lostIndexCount;
 
@@ -63,6 +69,14 @@ class ReplicaModelTest {
         checkRandomHistory(seed, isWide);
 
         assertThat(referenceCount).isPositive();
+    }
+
+    @Property(tries = 12, seed = "20270111", shrinking = ShrinkingMode.OFF)
+    void rangeDeletionsMatchModel(@ForAll long seed) throws IOException {
+        deletesRanges = true;
+        rangeCount = 0;
+        checkRandomHistory(seed, Math.floorMod(seed, 6) == 0);
+        assertThat(rangeCount).isPositive();
     }
 
     /** The other properties lose an index only if its background build is late on one replica. */
@@ -90,15 +104,37 @@ class ReplicaModelTest {
                 computeUpdates(spec, timestamp, 1).stream().map(Update::row).toList(), pages);
     }
 
+    /** Stages a range at any retained timestamp, also one that the replicas have no index for. A replica that has one must count it. */
+    private void stageRandomRange() {
+        RowRange range = new RandomReads(random, history).drawRange();
+        long last = history.log.getLastTimestamp();
+        long timestamp = random.nextBoolean() ? last : random.nextLong(history.getSince(), last + 1);
+        TestReplica counter = replicas.get(random.nextInt(2));
+        List<Row> rows = range == null ? List.of() : history.getRows(TestSchema.ITEMS_ID, timestamp).stream().filter(range.toCondition()::matches).toList();
+        KeyBounds primaryKeys = null;
+        for (Row row : rows) {
+            primaryKeys = KeyBounds.extend(primaryKeys, KeyCodec.encode(row.get(TestSchema.ID)));
+        }
+        if (primaryKeys != null) {
+            assertThat(counter.countRange(range, timestamp)).isIn(new RangeCount(0, rows.size(), primaryKeys), new RangeCount(0, RangeCount.DECLINED, null));
+            rangeCount++;
+            history.appendRangeDeletion(range, timestamp, rows, primaryKeys);
+        }
+    }
+
     private void checkRandomHistory(long seed, boolean isWide) throws IOException {
         random = new Random(seed);
         history = new RandomHistory(random, isWide);
         try (TestReplica first = new TestReplica();
                 TestReplica second = new TestReplica()) {
             replicas = List.of(first, second);
+            // Only the second replica applies small ranges to its memtables.
+            first.getPools().setMaxSmallRangeBytes(0);
             for (int entry = 0; entry < ENTRY_COUNT; entry++) {
                 if (stagesDeletions && entry > 0 && history.getOpenStageCount() < 2 && random.nextInt(4) == 0) {
                     stageRandomDeletion();
+                } else if (deletesRanges && entry > 0 && history.getOpenStageCount() < 3 && random.nextInt(3) == 0) {
+                    stageRandomRange();
                 } else {
                     history.appendRandomEntry();
                 }
@@ -114,6 +150,9 @@ class ReplicaModelTest {
     private void advanceReplica(TestReplica replica, int meanCheckpointInterval) throws IOException {
         if (random.nextInt(40) == 0) {
             replica.restart();
+        }
+        if (deletesRanges && random.nextInt(8) == 0) {
+            replica.setDeletionPassesPaused(random.nextBoolean());
         }
         history.log.applyTo(replica.getReplica());
         if (random.nextInt(meanCheckpointInterval) == 0) {

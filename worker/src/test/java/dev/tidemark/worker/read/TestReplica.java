@@ -1,5 +1,9 @@
 package dev.tidemark.worker.read;
 
+import java.util.concurrent.CompletableFuture;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.commit.format.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -38,6 +42,7 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     private final Path directory = Files.createTempDirectory("tidemark-replica");
     private final TestVolume volume = new TestVolume(directory);
     private final BackgroundPools pools = new BackgroundPools(2, 64 << 20, statementMemory, volume);
+    private CompletableFuture<Void> deletionPassGate = CompletableFuture.completedFuture(null);
     private PartitionReplica replica = PartitionReplica.open(0, directory, pools);
 
     TestReplica() throws IOException {}
@@ -65,8 +70,37 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
 
     /** Discards all that is newer than the last checkpoint, as a crash does. */
     void restart() throws IOException {
+        boolean isPaused = !deletionPassGate.isDone();
+        setDeletionPassesPaused(false);
         replica.close();
+        setDeletionPassesPaused(isPaused);
         replica = PartitionReplica.open(0, directory, pools);
+    }
+
+    /** While paused, the indexes get no tombstones for the range deletions that commit. */
+    void setDeletionPassesPaused(boolean isPaused) {
+        deletionPassGate.complete(null);
+        if (isPaused) {
+            deletionPassGate = new CompletableFuture<>();
+            pools.getDeletionPool().execute(deletionPassGate::join);
+        }
+    }
+
+    /** Returns the sum of the pages of a count of the items in {@code range}. */
+    RangeCount countRange(RowRange range, long timestamp) {
+        RangeCount sum = new RangeCount(0, 0, null);
+        List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        while (!cursors.isEmpty()) {
+            var request = new WorkerProtocol.CountRange(TestSchema.ITEMS_ID, range, timestamp, cursors.getFirst());
+            WorkerProtocol.Rows page = ReplicaAccess.read(this, 0, timestamp, timestamp, current -> RangeCounter.countPage(current, request, 50));
+            RangeCount count = RangeCount.fromPage(page);
+            if (count.rowCount() == RangeCount.DECLINED) {
+                return count;
+            }
+            sum = new RangeCount(0, sum.rowCount() + count.rowCount(), count.primaryKeys() == null ? sum.primaryKeys() : KeyBounds.unite(sum.primaryKeys(), count.primaryKeys()));
+            cursors = page.unfinished();
+        }
+        return sum;
     }
 
     /** Writes a checkpoint, and returns the result of {@link CheckpointRollback#tryRollBack} on it. */
@@ -146,6 +180,7 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        setDeletionPassesPaused(false);
         replica.close();
         pools.close();
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -211,8 +211,7 @@ class WideningViewTest {
                         current.horizon(),
                         current.keyspaces(),
                         current.stages(),
-                        0,
-                        List.of()));
+                        0, List.of(), List.of()));
         replica.restart();
 
         Set<Integer> retainedIds =

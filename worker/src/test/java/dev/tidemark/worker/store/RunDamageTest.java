@@ -103,7 +103,7 @@ class RunDamageTest {
 
     private static boolean detectsDamage(Supplier<Run> run, int damagedOffset) {
         try {
-            Layer layer = new RunLayer(run.get(), null, 0, 0);
+            Layer layer = new RunLayer(run.get(), null, 0, 0, 0);
             for (int number = 0; number < KEY_COUNT; number++) {
                 byte[] key = createKey(number);
                 if (layer.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null) == null) {

@@ -21,6 +21,7 @@ final class SchemaChanger {
     private static final List<Change> INDEX_CHANGES = List.of(
             Change.ofIndex("INDEX", "history_index_0", "history_accounts (balance)"),
             Change.ofIndex("INDEX", "history_index_1", "history_accounts (note)"),
+            Change.ofIndex("INDEX", "history_index_4", "history_bulk (age)"),
             Change.ofIndex("INDEX", "history_index_2", "history_flags (weight, account_id)"));
 
     static final Change CAPACITY_CHECK = Change.ofTable(

@@ -1,0 +1,145 @@
+package dev.tidemark.worker.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.tidemark.core.Bytes;
+import java.util.concurrent.CancellationException;
+import com.google.common.collect.Comparators;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.commit.format.KeyBounds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.RangeMatcher;
+import dev.tidemark.worker.store.RangeScan;
+import dev.tidemark.worker.store.RetainedLayers;
+import dev.tidemark.worker.store.Snapshot;
+/**
+ * The rows that a range deletion selects at one timestamp. It retains their layers, so that no later compaction can discard them.
+ * One thread at a time uses it.
+ */
+public final class RangeRows implements AutoCloseable {
+    /** A look-up through the index costs about as much as scanning this many rows. */
+    private static final int SCANNED_ROWS_PER_LOOK_UP = 8;
+
+    /** Each page of the history sorts the keys again, so more of them are found by a scan of the table. */
+    private static final int MAX_SORTED_KEY_COUNT = 1 << 16;
+
+    private static final int MAX_SORTED_KEY_BYTES = 8 << 20;
+
+    private final RangeDeletion deletion;
+    private final long timestamp;
+    private final RetainedLayers rows;
+
+    /** The table or the index in which the range is contiguous, if there is one at {@link #timestamp}. */
+    private final @Nullable DeltaTarget source;
+
+    private final @Nullable RetainedLayers sourceLayers;
+
+    /** Receives primary keys in ascending order. */
+    public interface Visitor {
+        /** Returns false to stop. {@code row} is null for a key that is not selected, which only lets the visitor bound its work. */
+        boolean visitKey(byte[] primaryKey, byte @Nullable [] row);
+    }
+
+    /**
+     * The table must be readable at {@code timestamp}.
+     *
+     * @throws CancellationException if it has been dropped
+     */
+    public RangeRows(StoredTable table, RangeDeletion deletion, long timestamp) {
+        this.deletion = deletion;
+        this.timestamp = timestamp;
+        RetainedLayers retained = table.getKeyspace().retainLayers();
+        if (retained == null) {
+            throw new CancellationException("table " + table.getDefinition().name() + " was dropped");
+        }
+        rows = retained;
+        source = table.findRangeSource(deletion.range(), timestamp);
+        sourceLayers = source == null ? null : source.getKeyspace().retainLayers();
+    }
+
+    /** Visits the keys from {@code firstKey} on, and returns the one for which {@code visitor} returns false, if any. */
+    public byte @Nullable [] scanRows(byte[] firstKey, Visitor visitor) {
+        Snapshot snapshot = rows.openSnapshot(timestamp);
+        KeyBounds bounds = deletion.primaryKeys();
+        Bytes start = Comparators.max(Bytes.wrap(firstKey), bounds.minKey());
+        List<byte[]> sortedKeys = isSparse(snapshot) ? sortKeys(new KeyBounds(start, bounds.maxKey())) : null;
+        if (sortedKeys != null) {
+            return sortedKeys.stream().filter(key -> !visitor.visitKey(key, snapshot.get(key))).findFirst().orElse(null);
+        }
+        RangeMatcher matcher = new RangeMatcher(deletion);
+        Cursor entry = snapshot.openCursor();
+        for (boolean found = entry.seek(start.getArray()); found && entry.compareKey(bounds.maxKey().getArray()) <= 0; found = entry.next()) {
+            byte[] key = entry.copyKey();
+            if (!visitor.visitKey(key, !entry.isTombstone() && matcher.matchesValue(entry) ? entry.copyValue() : null)) {
+                return key;
+            }
+        }
+        return null;
+    }
+
+    /** Counts the rows in the range. With an index, that includes any outside the bounds of the primary keys. It calls {@code pacer} for each entry. */
+    public long countRows(Runnable pacer) {
+        long[] rowCount = {0};
+        if (sourceLayers == null) {
+            scanRows(new byte[0], (_, row) -> {
+                pacer.run();
+                rowCount[0] += row == null ? 0 : 1;
+                return true;
+            });
+        } else {
+            scanSource(entry -> {
+                pacer.run();
+                rowCount[0] += entry.isTombstone() ? 0 : 1;
+                return true;
+            });
+        }
+        return rowCount[0];
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+        if (sourceLayers != null) {
+            sourceLayers.close();
+        }
+    }
+
+    private boolean isSparse(Snapshot snapshot) {
+        KeyBounds bounds = deletion.primaryKeys();
+        return source instanceof SecondaryIndex
+                && sourceLayers != null
+                && deletion.rowCount() <= MAX_SORTED_KEY_COUNT
+                && snapshot.estimateKeyCount(bounds.minKey().getArray(), bounds.maxKey().getArray())
+                        > SCANNED_ROWS_PER_LOOK_UP * deletion.rowCount();
+    }
+
+    /** Returns the primary keys within {@code bounds} that the index has in the range, or null if they are too large to sort. */
+    private @Nullable List<byte[]> sortKeys(KeyBounds bounds) {
+        List<byte[]> keys = new ArrayList<>();
+        long[] byteCount = {0};
+        scanSource(entry -> {
+            byte[] key = entry.isTombstone() ? null : entry.copyIndexedKey();
+            if (key != null && bounds.contains(Bytes.wrap(key))) {
+                keys.add(key);
+                byteCount[0] += key.length;
+            }
+            return byteCount[0] <= MAX_SORTED_KEY_BYTES;
+        });
+        keys.sort(Arrays::compareUnsigned);
+        return byteCount[0] <= MAX_SORTED_KEY_BYTES ? keys : null;
+    }
+
+    private void scanSource(Predicate<Cursor> visitor) {
+        Snapshot snapshot = Objects.requireNonNull(sourceLayers).openSnapshot(timestamp);
+        try (RangeScan scan = Objects.requireNonNull(source).getKeyspace().openScan(snapshot)) {
+            Cursor entry = scan.startRange(deletion.range().lower(), deletion.range().upper());
+            while (entry != null && visitor.test(entry)) {
+                entry = scan.next();
+            }
+        }
+    }
+}
