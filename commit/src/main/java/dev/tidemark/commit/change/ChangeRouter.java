@@ -1,6 +1,5 @@
 package dev.tidemark.commit.change;
 
-import java.util.Map;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -8,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +144,11 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     /** Returns whether the stage can consist of a range that {@code statement} deletes. Only queries may precede it. */
     boolean mayStageRange(LiveStatement statement) {
-        return complete && !staged && !hasSecondTransaction && statement == statements.getLast() && statement.getReceived() == null;
+        return complete
+                && !staged
+                && !hasSecondTransaction
+                && statement == statements.getLast()
+                && statement.getReceived() == null;
     }
 
     /** Notes that the host has staged the {@code rowCount} rows of {@code statement} as a range. */

@@ -1,17 +1,18 @@
 package dev.tidemark.commit.change;
 
-import java.util.ArrayList;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.core.KeyCodec;
+import dev.tidemark.sql.logical.ColumnSets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowRange;
+
 /** Recognizes the reads that select all rows of one key range. An access path only promises to cover the rows that its filter accepts. */
 final class ExactRanges {
     private ExactRanges() {}
@@ -42,9 +43,13 @@ final class ExactRanges {
         Bytes prefix = Bytes.EMPTY;
         for (int column : range.columns()) {
             if (column == test.column()) {
-                return range.lower().compareTo(concatenate(prefix, test.lower())) >= 0 && range.upper().compareTo(concatenate(prefix, test.upper())) <= 0;
+                return range.lower().compareTo(concatenate(prefix, test.lower())) >= 0
+                        && range.upper().compareTo(concatenate(prefix, test.upper())) <= 0;
             }
-            ColumnTest equality = tests.stream().filter(other -> other.column() == column && other.isEquality()).findFirst().orElse(null);
+            ColumnTest equality = tests.stream()
+                    .filter(other -> other.column() == column && other.isEquality())
+                    .findFirst()
+                    .orElse(null);
             if (equality == null) {
                 return false;
             }
@@ -55,19 +60,25 @@ final class ExactRanges {
 
     private static @Nullable ColumnTest matchTest(Expression conjunct) {
         return switch (conjunct) {
-            case Expression.Comparison(ComparisonOperator operator, Expression operand, Expression.Constant constant) -> matchComparison(operator, operand, constant, false);
-            case Expression.Comparison(ComparisonOperator operator, Expression.Constant constant, Expression operand) -> matchComparison(operator, operand, constant, true);
+            case Expression.Comparison(ComparisonOperator operator, Expression operand, Expression.Constant constant) ->
+                matchComparison(operator, operand, constant, false);
+            case Expression.Comparison(ComparisonOperator operator, Expression.Constant constant, Expression operand) ->
+                matchComparison(operator, operand, constant, true);
             default -> null;
         };
     }
 
-    private static @Nullable ColumnTest matchComparison(ComparisonOperator operator, Expression operand, Expression.Constant constant, boolean isReversed) {
-        if (!(ColumnSets.findPlainColumn(operand) instanceof Expression.Column column) || constant.value() == null || constant.value() instanceof Row) {
+    private static @Nullable ColumnTest matchComparison(
+            ComparisonOperator operator, Expression operand, Expression.Constant constant, boolean isReversed) {
+        if (!(ColumnSets.findPlainColumn(operand) instanceof Expression.Column column)
+                || constant.value() == null
+                || constant.value() instanceof Row) {
             return null;
         }
         Bytes key = KeyCodec.encode(constant.value());
         Bytes keyEnd = KeyCodec.getPrefixEnd(key);
-        boolean isInclusive = operator == ComparisonOperator.LESS_OR_EQUAL || operator == ComparisonOperator.GREATER_OR_EQUAL;
+        boolean isInclusive =
+                operator == ComparisonOperator.LESS_OR_EQUAL || operator == ComparisonOperator.GREATER_OR_EQUAL;
         ColumnTest below = new ColumnTest(column.index(), Bytes.EMPTY, isInclusive ? keyEnd : key);
         ColumnTest above = new ColumnTest(column.index(), isInclusive ? key : keyEnd, KeyCodec.encode(null));
         return switch (operator) {

@@ -1,8 +1,5 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.sql.expression.Expression;
-import java.util.Objects;
-import dev.tidemark.sql.catalog.TableKind;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
@@ -11,6 +8,8 @@ import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.plan.AggregateLayout;
@@ -20,6 +19,7 @@ import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * updates in memory. The workers evaluate the rest, except the rows that fail, whose errors a later change may have to retract.
  * A DELETE that turns out to select a large range gets no rows at all, and its dataflow computes only the corrections.
  */
-record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRouter router, TransactionHost host) implements DataSource {
+record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRouter router, TransactionHost host)
+        implements DataSource {
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         List<StageableScan> scans = new ArrayList<>(1);
@@ -62,7 +63,8 @@ record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRou
     }
 
     private @Nullable RowRange findDeletedRange(ReadSpec spec) {
-        return Objects.requireNonNull(statement.getPlan()).deletesScannedRows() && router.mayStageRange(statement) ? ExactRanges.findRange(spec)
+        return Objects.requireNonNull(statement.getPlan()).deletesScannedRows() && router.mayStageRange(statement)
+                ? ExactRanges.findRange(spec)
                 : null;
     }
 
@@ -81,7 +83,11 @@ record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRou
     }
 
     private boolean tryStageRange(RowRange range, long timestamp, List<Update> firstRows) {
-        Long rowCount = host.stageRange(Objects.requireNonNull(statement.getTargetTable()), range, timestamp, Lists.transform(firstRows, Update::row));
+        Long rowCount = host.stageRange(
+                Objects.requireNonNull(statement.getTargetTable()),
+                range,
+                timestamp,
+                Lists.transform(firstRows, Update::row));
         if (rowCount != null) {
             router.recordStagedRange(statement, rowCount);
         }

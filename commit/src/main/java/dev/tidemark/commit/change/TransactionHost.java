@@ -1,7 +1,6 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.format.RowRange;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -11,6 +10,7 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -82,7 +82,13 @@ public sealed interface ControlRecord {
      * @param rowCounts their number in each partition
      */
     @Tag(40)
-    record RangeStaged(long stageId, int tableId, RowRange range, long snapshotTimestamp, KeyBounds primaryKeys, List<Long> rowCounts)
+    record RangeStaged(
+            long stageId,
+            int tableId,
+            RowRange range,
+            long snapshotTimestamp,
+            KeyBounds primaryKeys,
+            List<Long> rowCounts)
             implements ControlRecord {}
 
     /**

@@ -1,12 +1,13 @@
 package dev.tidemark.commit.format;
 
 import dev.tidemark.core.Bytes;
-import java.util.Collections;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows whose {@link KeyCodec} key of {@code columns} is at least {@code lower} and less than {@code upper}. Its meaning involves no
  * SQL expression, only the stored encoding of keys, and must never change.
@@ -19,11 +20,14 @@ public record RowRange(List<Integer> columns, Bytes lower, Bytes upper) {
     public static @Nullable RowRange fromCondition(KeyCondition condition) {
         RowRange range = switch (condition) {
             case KeyCondition.All _ -> ofPrefix(List.of(), Bytes.EMPTY);
-            case KeyCondition.Range(List<Integer> columns, Bytes lower, Bytes upper) -> new RowRange(columns, lower, upper);
+            case KeyCondition.Range(List<Integer> columns, Bytes lower, Bytes upper) ->
+                new RowRange(columns, lower, upper);
             case KeyCondition.Equal(List<Integer> columns, Set<Bytes> keys) ->
                 keys.size() == 1 ? ofPrefix(columns, keys.iterator().next()) : null;
         };
-        return range == null || Math.max(range.lower.getLength(), range.upper.getLength()) > MAX_BOUND_BYTES ? null : range;
+        return range == null || Math.max(range.lower.getLength(), range.upper.getLength()) > MAX_BOUND_BYTES
+                ? null
+                : range;
     }
 
     public KeyCondition toCondition() {

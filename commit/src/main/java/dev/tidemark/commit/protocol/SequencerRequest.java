@@ -1,17 +1,17 @@
 package dev.tidemark.commit.protocol;
 
-import dev.tidemark.core.ClusterVersion;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.core.codec.Since;
 import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway or the cluster controller asks of the sequencer. Every response is sent after a log entry commits. */
 public sealed interface SequencerRequest
@@ -65,7 +65,13 @@ public sealed interface SequencerRequest
             ChangeSize stageSize,
             @Since(ClusterVersion.V0_5) ControlRecord.@Nullable RangeStaged range)
             implements SequencerRequest {
-        public AppendChunk(long stageId, int sequence, List<ChunkData> chunks, List<ChunkReference> references, boolean isSecondPart, ChangeSize stageSize) {
+        public AppendChunk(
+                long stageId,
+                int sequence,
+                List<ChunkData> chunks,
+                List<ChunkReference> references,
+                boolean isSecondPart,
+                ChangeSize stageSize) {
             this(stageId, sequence, chunks, references, isSecondPart, stageSize, null);
         }
     }

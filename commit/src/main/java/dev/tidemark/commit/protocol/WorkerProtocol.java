@@ -1,9 +1,9 @@
 package dev.tidemark.commit.protocol;
 
-import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Tag;

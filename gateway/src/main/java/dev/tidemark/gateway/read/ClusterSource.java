@@ -1,11 +1,11 @@
 package dev.tidemark.gateway.read;
 
 import com.google.common.collect.Iterables;
-import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
@@ -268,14 +268,17 @@ public final class ClusterSource implements DataSource {
         List<RangeCount> counts = new ArrayList<>();
         try (WorkerCall call = new WorkerCall(
                 context,
-                IntStream.range(0, context.topology().get().getPartitionCount()).boxed().toList(),
+                IntStream.range(0, context.topology().get().getPartitionCount())
+                        .boxed()
+                        .toList(),
                 true,
                 (worker, cursors, _) -> transport.call(
                         worker,
                         WorkerProtocol.COUNT_RANGE,
                         new WorkerProtocol.CountRange(tableId, range, timestamp, Iterables.getOnlyElement(cursors)),
                         WorkerProtocol.READ_TIMEOUT_MILLIS))) {
-            while ((counts.isEmpty() || counts.getLast().rowCount() != RangeCount.DECLINED) && call.next() instanceof WorkerProtocol.Rows page) {
+            while ((counts.isEmpty() || counts.getLast().rowCount() != RangeCount.DECLINED)
+                    && call.next() instanceof WorkerProtocol.Rows page) {
                 scannedRowCount.addAndGet(page.scannedRowCount());
                 counts.add(RangeCount.fromPage(page));
             }

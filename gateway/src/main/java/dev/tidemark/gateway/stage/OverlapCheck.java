@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.stage;
 
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteFootprint;
@@ -10,6 +9,7 @@ import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.cluster.Platform;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;

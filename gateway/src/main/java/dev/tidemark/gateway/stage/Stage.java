@@ -1,17 +1,11 @@
 package dev.tidemark.gateway.stage;
 
-import java.util.Arrays;
-import com.google.common.collect.ContiguousSet;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.format.KeyBounds;
-import com.google.common.primitives.Longs;
-import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowRange;
 import com.google.common.base.Verify;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ReadSet;
@@ -20,13 +14,18 @@ import dev.tidemark.commit.change.WriteExpansion;
 import dev.tidemark.commit.disk.ChangeSize;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -39,6 +38,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -189,7 +189,8 @@ public final class Stage {
      * @param firstRows some of those rows, from which it estimates their size
      * @return their number at {@code timestamp}, or null if a worker has declined, which leaves the stage empty
      */
-    public @Nullable Long tryDeleteRange(ClusterSource source, int tableId, RowRange range, long timestamp, List<Row> firstRows) {
+    public @Nullable Long tryDeleteRange(
+            ClusterSource source, int tableId, RowRange range, long timestamp, List<Row> firstRows) {
         Verify.verify(chunkCount == 0 && buffers.getKeyBounds().isEmpty(), "stage %s has updates before its range", id);
         long[] rowCounts = new long[partitionCount];
         KeyBounds primaryKeys = null;
@@ -202,9 +203,15 @@ public final class Stage {
         }
         Verify.verify(primaryKeys != null, "the workers count no rows in a range from which they have returned some");
         long rowCount = Arrays.stream(rowCounts).sum();
-        buffers.addChanges(new EncodedChanges(List.of(), null, Map.of(tableId, primaryKeys), Map.of(), rowCount, List.of()), _ -> {});
+        buffers.addChanges(
+                new EncodedChanges(List.of(), null, Map.of(tableId, primaryKeys), Map.of(), rowCount, List.of()),
+                _ -> {});
         size = new ChangeSize(0, rowCount * firstRows.getFirst().getEncoded().length, rowCount);
-        startRequest(List.of(), List.of(), new ControlRecord.RangeStaged(id, tableId, range, timestamp, primaryKeys, Longs.asList(rowCounts)), 0);
+        startRequest(
+                List.of(),
+                List.of(),
+                new ControlRecord.RangeStaged(id, tableId, range, timestamp, primaryKeys, Longs.asList(rowCounts)),
+                0);
         awaitChunks(0);
         awaitRangePreparation(source);
         return rowCount;
@@ -226,7 +233,10 @@ public final class Stage {
     }
 
     private void awaitFirstReplicas(ClusterSource source, Set<Integer> partitions) {
-        source.checkStage(WorkerProtocol.PREPARE_STAGE, partitions, partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+        source.checkStage(
+                WorkerProtocol.PREPARE_STAGE,
+                partitions,
+                partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
     }
 
     private void addReference(ChunkReference reference) {
@@ -411,7 +421,11 @@ public final class Stage {
         }
     }
 
-    private void startRequest(List<ChunkData> chunks, List<ChunkReference> references, ControlRecord.@Nullable RangeStaged range, long byteCount) {
+    private void startRequest(
+            List<ChunkData> chunks,
+            List<ChunkReference> references,
+            ControlRecord.@Nullable RangeStaged range,
+            long byteCount) {
         size = size.addChunks(chunks);
         SequencerRequest.AppendChunk request =
                 new SequencerRequest.AppendChunk(id, chunkCount, chunks, references, inSecondPart, size, range);

@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.format.RowRange;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
@@ -14,6 +12,7 @@ import dev.tidemark.commit.change.StageableScan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TransactionHost;
 import dev.tidemark.commit.change.WorkingSet;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -37,6 +36,7 @@ import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -440,7 +440,11 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     private void claimRows(OverlapCheck check) {
         Stage opened = openStageWithoutUpdates();
         try {
-            check.claimRows(opened.getId(), liveTransaction.getCatalog().version(), liveTransaction.getTimestamp(), getCancellation());
+            check.claimRows(
+                    opened.getId(),
+                    liveTransaction.getCatalog().version(),
+                    liveTransaction.getTimestamp(),
+                    getCancellation());
         } catch (OverlapCheck.OverlapException e) {
             // The next evaluator adopts the stage, so this one must not drop it.
             stage = null;

@@ -159,10 +159,16 @@ class CommitScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DELETE FROM holds RETURNING id", "DELETE FROM holds WHERE id > 0 AND id % 7 <> 0", "UPDATE holds SET account_id = 3"})
+    @ValueSource(
+            strings = {
+                "DELETE FROM holds RETURNING id",
+                "DELETE FROM holds WHERE id > 0 AND id % 7 <> 0",
+                "UPDATE holds SET account_id = 3"
+            })
     void otherLargeWritesAreStagedAsRows(String sql) {
         loadHolds();
-        runToCompletion(() -> assertThat(client.executeWrite(sql).statistics().stagedChunkCount()).isPositive());
+        runToCompletion(() -> assertThat(client.executeWrite(sql).statistics().stagedChunkCount())
+                .isPositive());
         assertThat(cluster.getStore().getRangeCount()).isZero();
     }
 

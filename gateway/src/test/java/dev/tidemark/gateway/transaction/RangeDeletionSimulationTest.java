@@ -1,15 +1,16 @@
 package dev.tidemark.gateway.transaction;
 
-import java.util.ArrayList;
-import dev.tidemark.gateway.statement.CommitReport;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.tidemark.commit.change.RequestLimits;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.gateway.statement.CommitReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Deletes ranges while other clients move rows into and out of them, under a seeded schedule of faults. The store checks that each
@@ -23,7 +24,10 @@ class RangeDeletionSimulationTest {
 
     @Test
     void rowCountsAreThoseAtTheCommit() {
-        assertThat(LongStream.range(0, 150).parallel().mapToInt(RangeDeletionSimulationTest::runSimulation).sum())
+        assertThat(LongStream.range(0, 150)
+                        .parallel()
+                        .mapToInt(RangeDeletionSimulationTest::runSimulation)
+                        .sum())
                 .as("staged ranges")
                 .isGreaterThan(150);
     }
@@ -35,7 +39,8 @@ class RangeDeletionSimulationTest {
         SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
         RequestLimits limits = new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
         List<SimulatedClient> clients = IntStream.range(0, CLIENT_COUNT)
-                .mapToObj(index -> new SimulatedClient("client" + index, platform, cluster, limits, new SimulatedHistory()))
+                .mapToObj(index ->
+                        new SimulatedClient("client" + index, platform, cluster, limits, new SimulatedHistory()))
                 .toList();
         platform.runInBackground(() -> {
             LedgerModel.SCHEMA.forEach(clients.getFirst()::executeDdl);
@@ -46,13 +51,14 @@ class RangeDeletionSimulationTest {
 
         cluster.setFaultProbability(random.nextInt(3) * 0.02);
         List<CommitReport> deletions = new ArrayList<>();
-        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, STATEMENT_COUNT).forEach(_ -> {
-            String sql = drawStatement(random);
-            CommitReport report = client.executeWrite(sql);
-            if (sql.startsWith("DELETE") && report.error() == null) {
-                deletions.add(report);
-            }
-        })));
+        clients.forEach(client -> platform.runInBackground(() -> IntStream.range(0, STATEMENT_COUNT)
+                .forEach(_ -> {
+                    String sql = drawStatement(random);
+                    CommitReport report = client.executeWrite(sql);
+                    if (sql.startsWith("DELETE") && report.error() == null) {
+                        deletions.add(report);
+                    }
+                })));
         platform.runUntilIdle(TIMEOUT_NANOS);
 
         for (CommitReport report : deletions) {
@@ -77,7 +83,8 @@ class RangeDeletionSimulationTest {
     }
 
     private static String createInsertion(SplittableRandom random) {
-        return "INSERT INTO holds SELECT n, n * %d %% 10 FROM generate_series(0, %d) n ON CONFLICT DO NOTHING".formatted(random.nextInt(1, 10), ID_COUNT);
+        return "INSERT INTO holds SELECT n, n * %d %% 10 FROM generate_series(0, %d) n ON CONFLICT DO NOTHING"
+                .formatted(random.nextInt(1, 10), ID_COUNT);
     }
 
     private static int countHolds(SimulatedCluster cluster, long timestamp) {

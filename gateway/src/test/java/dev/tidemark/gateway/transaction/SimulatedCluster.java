@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.protocol.RangeCount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ChunkEncoder;
@@ -9,6 +8,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.QueueHead;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.SequenceProtocol;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
@@ -252,7 +252,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                     page.updates(), store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false));
         }
         if (message instanceof WorkerProtocol.CountRange count) {
-            return declinesRanges ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of()) : store.countRange(count, 7);
+            return declinesRanges
+                    ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of())
+                    : store.countRange(count, 7);
         }
         if (message instanceof WorkerProtocol.PrepareStage) {
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);

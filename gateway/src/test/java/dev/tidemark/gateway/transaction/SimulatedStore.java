@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.protocol.RangeCount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -13,6 +12,7 @@ import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
@@ -95,25 +95,33 @@ final class SimulatedStore {
 
     private void stageRange(ControlRecord.RangeStaged range) {
         rangeCount++;
-        assertThat(ranges.put(range.stageId(), range)).as("earlier range of the stage").isNull();
+        assertThat(ranges.put(range.stageId(), range))
+                .as("earlier range of the stage")
+                .isNull();
         assertThat(stages).as("chunks before the range").doesNotContainKey(range.stageId());
         for (int partition = 0; partition < partitionCount; partition++) {
-            List<Row> rows = listRows(range.tableId(), range.snapshotTimestamp(), partition, range.primaryKeys()).stream()
-                    .filter(range.range().toCondition()::matches)
-                    .toList();
+            List<Row> rows =
+                    listRows(range.tableId(), range.snapshotTimestamp(), partition, range.primaryKeys()).stream()
+                            .filter(range.range().toCondition()::matches)
+                            .toList();
             assertThat((long) rows.size()).isEqualTo(range.rowCounts().get(partition));
             rows.forEach(row -> getStagedRows(range.stageId(), range.tableId()).add(row, -1));
         }
     }
 
     /** Workers delete the range, so it must be the sum of the rows at the snapshot and the corrections. */
-    private void checkRangeCommit(ControlRecord.RangeStaged range, ControlRecord.StageCommitted committed, long timestamp) {
+    private void checkRangeCommit(
+            ControlRecord.RangeStaged range, ControlRecord.StageCommitted committed, long timestamp) {
         assertThat(committed.firstPartTimestamp()).isNull();
         assertThat(stages.getOrDefault(range.stageId(), Map.of()).keySet()).isSubsetOf(range.tableId());
         Multiset<Row> difference = new Multiset<>();
         getStagedRows(range.stageId(), range.tableId()).forEach(difference::add);
-        listRows(range.tableId(), timestamp - 1).stream().filter(range.range().toCondition()::matches).forEach(row -> difference.add(row, 1));
-        assertThat(difference.findFirst()).as("row that only the range or only the stage deletes").isNull();
+        listRows(range.tableId(), timestamp - 1).stream()
+                .filter(range.range().toCondition()::matches)
+                .forEach(row -> difference.add(row, 1));
+        assertThat(difference.findFirst())
+                .as("row that only the range or only the stage deletes")
+                .isNull();
     }
 
     /** Returns the number of ranges that were staged. */
@@ -128,10 +136,12 @@ final class SimulatedStore {
         List<Bytes> keys = listRows(table.id(), request.timestamp()).stream()
                 .filter(request.range().toCondition()::matches)
                 .map(table::encodePrimaryKey)
-                .filter(key -> Topology.getPartition(key, partitionCount) == partition && key.compareTo(request.cursor().token()) > 0)
+                .filter(key -> Topology.getPartition(key, partitionCount) == partition
+                        && key.compareTo(request.cursor().token()) > 0)
                 .limit(pageSize)
                 .toList();
-        return new RangeCount(partition, keys.size(), keys.isEmpty() ? null : new KeyBounds(keys.getFirst(), keys.getLast()))
+        return new RangeCount(
+                        partition, keys.size(), keys.isEmpty() ? null : new KeyBounds(keys.getFirst(), keys.getLast()))
                 .toPage(keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())));
     }
 

@@ -110,7 +110,8 @@ class LivelockTest extends ThreeNodeFixture {
     /** Runs the sweep, checks its effect against the snapshots around its commit, and returns its EXPLAIN ANALYZE figures. */
     private Map<String, Long> runSweep(String predicate) throws SQLException {
         try (Connection connection = cluster.connect()) {
-            Map<String, Long> report = explainStatement(connection, "DELETE FROM holds h WHERE " + predicate + " AND " + DELAY);
+            Map<String, Long> report =
+                    explainStatement(connection, "DELETE FROM holds h WHERE " + predicate + " AND " + DELAY);
             System.out.println(predicate + ": " + report);
             long timestamp = report.get("Commit timestamp");
             String matchCount = "SELECT count(*) FROM holds h WHERE " + predicate + " AS OF ";
@@ -129,14 +130,13 @@ class LivelockTest extends ThreeNodeFixture {
 
     /** Runs {@code sql}, and returns its EXPLAIN ANALYZE figures. */
     static Map<String, Long> explainStatement(Connection connection, String sql) throws SQLException {
-            Map<String, Long> report = new HashMap<>();
-            for (List<String> row :
-                    listRows(connection, "EXPLAIN ANALYZE " + sql)) {
-                String[] parts = row.getFirst().split(": ");
-                if (parts.length == 2 && parts[1].matches("[0-9.]+( ms)?")) {
-                    report.put(parts[0], Long.parseLong(parts[1].split("\\.")[0]));
-                }
+        Map<String, Long> report = new HashMap<>();
+        for (List<String> row : listRows(connection, "EXPLAIN ANALYZE " + sql)) {
+            String[] parts = row.getFirst().split(": ");
+            if (parts.length == 2 && parts[1].matches("[0-9.]+( ms)?")) {
+                report.put(parts[0], Long.parseLong(parts[1].split("\\.")[0]));
             }
-return report;
+        }
+        return report;
     }
 }

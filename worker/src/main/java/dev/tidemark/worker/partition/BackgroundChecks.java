@@ -1,8 +1,8 @@
 package dev.tidemark.worker.partition;
 
 import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.table.RangeRows;
 import dev.tidemark.worker.table.HistoryCheck;
+import dev.tidemark.worker.table.RangeRows;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,8 +55,11 @@ final class BackgroundChecks {
         RangeRows rows = new RangeRows(table, deletion, deletion.timestamp() - 1);
         HistoryCheck check = new HistoryCheck(table);
         tasks.executeWithOwnedRuns(tasks.pools().checks, () -> {
-            try (rows; check) {
-                if ((stage.snapshotTimestamp() >= since && check.hasMissedCorrection(deletion, stage.snapshotTimestamp(), stage.correctionHash()))
+            try (rows;
+                    check) {
+                if ((stage.snapshotTimestamp() >= since
+                                && check.hasMissedCorrection(
+                                        deletion, stage.snapshotTimestamp(), stage.correctionHash()))
                         || rows.countRows(tasks.createPacer(COUNTED_ENTRY_BYTES)) != deletion.rowCount()) {
                     staleCommitListener.accept(table, deletion.timestamp());
                 }

@@ -116,7 +116,9 @@ public final class CheckpointRollback {
                             List.of(),
                             manifest.version(),
                             manifest.staleCommits().stream()
-                                    .filter(commit -> commit.timestamp() <= timestamp).toList(), List.of()));
+                                    .filter(commit -> commit.timestamp() <= timestamp)
+                                    .toList(),
+                            List.of()));
         }
     }
 
@@ -136,6 +138,11 @@ public final class CheckpointRollback {
                 }
             }
         }
-        return new Manifest.KeyspaceEntry(keyspace.completeSince(), layers, keyspace.deletions().stream().filter(deletion -> deletion.timestamp() <= timestamp).toList());
+        return new Manifest.KeyspaceEntry(
+                keyspace.completeSince(),
+                layers,
+                keyspace.deletions().stream()
+                        .filter(deletion -> deletion.timestamp() <= timestamp)
+                        .toList());
     }
 }

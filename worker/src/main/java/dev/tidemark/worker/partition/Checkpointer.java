@@ -1,6 +1,5 @@
 package dev.tidemark.worker.partition;
 
-import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.Coverage;
@@ -9,6 +8,7 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Memtable;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,7 +51,12 @@ final class Checkpointer {
     private long unmeasuredBytes;
     private int committedStageCount;
 
-    private record SealedKeyspace(Keyspace keyspace, Horizon horizon, long completeSince, List<RangeDeletion> deletions, List<Layer> layers) {}
+    private record SealedKeyspace(
+            Keyspace keyspace,
+            Horizon horizon,
+            long completeSince,
+            List<RangeDeletion> deletions,
+            List<Layer> layers) {}
 
     Checkpointer(
             ReplicaTasks tasks,
@@ -145,8 +150,10 @@ final class Checkpointer {
         List<StaleCommit> staleCommits = tables.listStaleCommits();
         int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
-        // The rows precede their indexes, so they are still readable before each deletion that an index lists as unfinished.
-        tables.collectCheckpointedKeyspaces().forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace, tables.getHorizon(id, horizon))));
+        // The rows precede their indexes, so they are still readable before each deletion that an index lists as
+        // unfinished.
+        tables.collectCheckpointedKeyspaces()
+                .forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace, tables.getHorizon(id, horizon))));
         List<Manifest.RangeEntry> ranges = stages.listRanges();
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
@@ -159,7 +166,8 @@ final class Checkpointer {
                     keyspaceEntries,
                     awaitStages(stageEntries),
                     version,
- staleCommits, ranges);
+                    staleCommits,
+                    ranges);
             publishManifest(manifest);
             tasks.directory().scheduleDeletion(garbage);
             return manifest;
@@ -169,7 +177,12 @@ final class Checkpointer {
     /** The lock keeps background tasks from adding their layer in between. */
     private static SealedKeyspace sealKeyspace(Keyspace keyspace, Horizon horizon) {
         synchronized (keyspace) {
-            return new SealedKeyspace(keyspace, horizon, keyspace.getCoverage().getCompleteSince(), keyspace.getDeletions().listAll(), keyspace.sealMemtable());
+            return new SealedKeyspace(
+                    keyspace,
+                    horizon,
+                    keyspace.getCoverage().getCompleteSince(),
+                    keyspace.getDeletions().listAll(),
+                    keyspace.sealMemtable());
         }
     }
 
@@ -181,8 +194,7 @@ final class Checkpointer {
         }
     }
 
-    private static Map<Integer, Manifest.KeyspaceEntry> flushKeyspaces(
-            Map<Integer, SealedKeyspace> keyspaces) {
+    private static Map<Integer, Manifest.KeyspaceEntry> flushKeyspaces(Map<Integer, SealedKeyspace> keyspaces) {
         Map<Integer, Manifest.KeyspaceEntry> entries = new HashMap<>();
         keyspaces.forEach((id, captured) -> {
             List<Manifest.LayerEntry> layers = new ArrayList<>();

@@ -1,17 +1,16 @@
 package dev.tidemark.worker.partition;
 
-import dev.tidemark.core.Bytes;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivationBudget;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.DerivedKeyspaceBuilder;
+import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the indexes and accumulations of a replica up to date. However much they widen rows, one log entry adds a bounded
@@ -51,7 +51,8 @@ final class DerivedKeyspaceUpdater {
         applyChanges(table, table.getDerivedKeyspaces(), changes, timestamp);
     }
 
-    private void applyChanges(StoredTable table, List<DerivedKeyspace> targets, List<RowChange> changes, long timestamp) {
+    private void applyChanges(
+            StoredTable table, List<DerivedKeyspace> targets, List<RowChange> changes, long timestamp) {
         int divisor = 2;
         for (DerivedKeyspace derived : targets) {
             if (derived.getKeyspace().getCoverage().isDeferred()) {
@@ -87,11 +88,14 @@ final class DerivedKeyspaceUpdater {
             return false;
         }
         for (DerivedKeyspace derived : targets) {
-            if (derived instanceof SecondaryIndex && !derived.getKeyspace().getCoverage().isDeferred()) {
+            if (derived instanceof SecondaryIndex
+                    && !derived.getKeyspace().getCoverage().isDeferred()) {
                 derived.getKeyspace().addDeletion(deletion.withTest(RangeDeletion.Test.LOOK_UP));
                 startDeletionPass(table, derived, deletion);
             } else {
-                List<Run> runs = prepared instanceof StagedRange.PreparedBatches(List<DeltaBatch> batches) ? DeltaBatch.collectRuns(batches, derived.getId()) : null;
+                List<Run> runs = prepared instanceof StagedRange.PreparedBatches(List<DeltaBatch> batches)
+                        ? DeltaBatch.collectRuns(batches, derived.getId())
+                        : null;
                 commitRuns(table, derived, runs, deletion.timestamp());
             }
         }
@@ -101,12 +105,17 @@ final class DerivedKeyspaceUpdater {
     /** Starts the passes that a checkpoint lists as unfinished. */
     void resumeDeletions(StoredTable table) {
         for (DerivedKeyspace derived : table.getDerivedKeyspaces()) {
-            derived.getKeyspace().getDeletions().listUnfinished().forEach(deletion -> startDeletionPass(table, derived, deletion));
+            derived.getKeyspace()
+                    .getDeletions()
+                    .listUnfinished()
+                    .forEach(deletion -> startDeletionPass(table, derived, deletion));
         }
     }
 
     private void startDeletionPass(StoredTable table, DerivedKeyspace index, RangeDeletion deletion) {
-        tasks.executeWithOwnedRuns(tasks.pools().getDeletionPool(), () -> createBuilder(table, index).finishDeletion(deletion, tasks.createPacer(DELETED_ROW_BYTES)));
+        tasks.executeWithOwnedRuns(
+                tasks.pools().getDeletionPool(),
+                () -> createBuilder(table, index).finishDeletion(deletion, tasks.createPacer(DELETED_ROW_BYTES)));
     }
 
     /** Defers the change if {@code runs} is null. */

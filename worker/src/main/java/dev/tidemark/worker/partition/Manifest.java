@@ -1,27 +1,26 @@
 package dev.tidemark.worker.partition;
 
-import dev.tidemark.core.ClusterVersion;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.worker.table.HistoryCheck;
-import dev.tidemark.commit.format.KeyBounds;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowRange;
-import dev.tidemark.core.codec.Since;
-import dev.tidemark.worker.table.StoredTable;
 import dev.tidemark.commit.control.StaleCommit;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RecordFile;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.store.RunLayer;
 import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.HistoryCheck;
+import dev.tidemark.worker.table.StoredTable;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
@@ -60,18 +60,30 @@ public record Manifest(
     }
 
     /** The layers of a keyspace, newest first. */
-    public record KeyspaceEntry(long completeSince, List<LayerEntry> layers, @Since(ClusterVersion.V0_5) List<RangeDeletion> deletions) {
+    public record KeyspaceEntry(
+            long completeSince,
+            List<LayerEntry> layers,
+            @Since(ClusterVersion.V0_5) List<RangeDeletion> deletions) {
         public KeyspaceEntry {
             deletions = Objects.requireNonNullElse(deletions, List.of());
         }
     }
 
     /** A {@link DeltaLayer} or a {@link RunLayer}. */
-    public record LayerEntry(boolean isDelta, long minTimestamp, long maxTimestamp, List<Long> runIds, @Since(ClusterVersion.V0_5) long purgeTimestamp) {
+    public record LayerEntry(
+            boolean isDelta,
+            long minTimestamp,
+            long maxTimestamp,
+            List<Long> runIds,
+            @Since(ClusterVersion.V0_5) long purgeTimestamp) {
         static LayerEntry describeLayer(Layer layer) {
             List<Long> runIds = layer.getRuns().stream().map(Run::getId).toList();
             return new LayerEntry(
-                    layer instanceof DeltaLayer, layer.getMinTimestamp(), layer.getMaxTimestamp(), runIds, layer.getPurgeTimestamp());
+                    layer instanceof DeltaLayer,
+                    layer.getMinTimestamp(),
+                    layer.getMaxTimestamp(),
+                    runIds,
+                    layer.getPurgeTimestamp());
         }
 
         Layer openLayer(RunDirectory directory, KeyspaceOptions options) {
@@ -80,7 +92,12 @@ public record Manifest(
 
         RunLayer openRunLayer(RunDirectory directory) {
             List<Run> runs = openRuns(directory);
-            return new RunLayer(runs.getFirst(), runs.size() > 1 ? runs.getLast() : null, minTimestamp, maxTimestamp, purgeTimestamp);
+            return new RunLayer(
+                    runs.getFirst(),
+                    runs.size() > 1 ? runs.getLast() : null,
+                    minTimestamp,
+                    maxTimestamp,
+                    purgeTimestamp);
         }
 
         private List<Run> openRuns(RunDirectory directory) {
@@ -92,17 +109,41 @@ public record Manifest(
     public record StageEntry(long stageId, int tableId, List<BatchEntry> batches, boolean hasChecksumMismatch) {}
 
     /** An open stage that deletes a range, with its corrections so far. {@code correctionHash} is their sum of {@link HistoryCheck#hashUpdate}. */
-    public record RangeEntry(long stageId, int tableId, RowRange range, long snapshotTimestamp, KeyBounds primaryKeys, long rowCount, long correctionHash) {
+    public record RangeEntry(
+            long stageId,
+            int tableId,
+            RowRange range,
+            long snapshotTimestamp,
+            KeyBounds primaryKeys,
+            long rowCount,
+            long correctionHash) {
         static RangeEntry create(ControlRecord.RangeStaged staged, int partition) {
-            return new RangeEntry(staged.stageId(), staged.tableId(), staged.range(), staged.snapshotTimestamp(), staged.primaryKeys(), staged.rowCounts().get(partition), 0);
+            return new RangeEntry(
+                    staged.stageId(),
+                    staged.tableId(),
+                    staged.range(),
+                    staged.snapshotTimestamp(),
+                    staged.primaryKeys(),
+                    staged.rowCounts().get(partition),
+                    0);
         }
 
         RangeEntry addCorrection(StoredTable table, Row row, long diff) {
-            return new RangeEntry(stageId, tableId, range, snapshotTimestamp, KeyBounds.extend(primaryKeys, table.getDefinition().encodePrimaryKey(row)), rowCount - diff, correctionHash + HistoryCheck.hashUpdate(table, row, diff));
+            return new RangeEntry(
+                    stageId,
+                    tableId,
+                    range,
+                    snapshotTimestamp,
+                    KeyBounds.extend(primaryKeys, table.getDefinition().encodePrimaryKey(row)),
+                    rowCount - diff,
+                    correctionHash + HistoryCheck.hashUpdate(table, row, diff));
         }
 
         RangeDeletion createDeletion(StoredTable table, long timestamp) {
-            Row missingValues = Row.of(range.columns().stream().<@Nullable Object>map(column -> table.getDefinition().columns().get(column).missingValue()).toArray());
+            Row missingValues = Row.of(range.columns().stream()
+                    .<@Nullable Object>map(column ->
+                            table.getDefinition().columns().get(column).missingValue())
+                    .toArray());
             return new RangeDeletion(timestamp, range, missingValues, primaryKeys, rowCount, RangeDeletion.Test.VALUE);
         }
     }
@@ -133,7 +174,15 @@ public record Manifest(
 
     static Manifest createEmpty(int partition) {
         return new Manifest(
-                partition, 0, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), UNVERIFIED_VERSION, List.of(), List.of());
+                partition,
+                0,
+                Catalog.INITIAL,
+                Horizon.INITIAL,
+                Map.of(),
+                List.of(),
+                UNVERIFIED_VERSION,
+                List.of(),
+                List.of());
     }
 
     public Set<Long> collectRunIds() {

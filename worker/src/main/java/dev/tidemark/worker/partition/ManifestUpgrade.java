@@ -58,7 +58,7 @@ final class ManifestUpgrade {
                 stages,
                 Manifest.UNVERIFIED_VERSION,
                 manifest.staleCommits(),
- manifest.ranges());
+                manifest.ranges());
         Manifest.getFile(directory).write(upgraded);
         return upgraded;
     }

@@ -26,7 +26,11 @@ final class OpenStages {
     /** The stages that delete a range, by id. They are not in {@link #stages}. */
     private final Map<Long, StagedRange> ranges = new ConcurrentHashMap<>();
 
-    OpenStages(ReplicaTasks tasks, TableSet tables, List<Manifest.StageEntry> entries, List<Manifest.RangeEntry> rangeEntries) {
+    OpenStages(
+            ReplicaTasks tasks,
+            TableSet tables,
+            List<Manifest.StageEntry> entries,
+            List<Manifest.RangeEntry> rangeEntries) {
         rangeEntries.forEach(entry -> ranges.put(entry.stageId(), new StagedRange(tasks, entry)));
         this.tasks = tasks;
         this.tables = tables;
@@ -64,7 +68,8 @@ final class OpenStages {
     void openRange(Manifest.RangeEntry entry, long since) {
         StagedRange range = new StagedRange(tasks, entry);
         ranges.put(entry.stageId(), range);
-        if (tables.findWrittenTable(entry.tableId()) instanceof StoredTable table && entry.snapshotTimestamp() >= since) {
+        if (tables.findWrittenTable(entry.tableId()) instanceof StoredTable table
+                && entry.snapshotTimestamp() >= since) {
             range.startPreparation(table);
         }
     }

@@ -318,7 +318,8 @@ public final class PartitionReplica implements AutoCloseable {
                                 OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
                 tables.releaseDroppedTables(horizon.since());
             }
-            case ControlRecord.RangeStaged range -> stages.openRange(Manifest.RangeEntry.create(range, partition), horizon.since());
+            case ControlRecord.RangeStaged range ->
+                stages.openRange(Manifest.RangeEntry.create(range, partition), horizon.since());
             case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);
             case ControlRecord.StageDropped dropped -> {
                 stages.dropStage(dropped.stageId());

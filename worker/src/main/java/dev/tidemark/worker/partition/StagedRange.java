@@ -1,25 +1,26 @@
 package dev.tidemark.worker.partition;
 
-import java.util.ArrayList;
+import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import java.util.concurrent.CompletableFuture;
+import dev.tidemark.core.Row;
+import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.DerivedKeyspace;
-import java.util.concurrent.Executor;
+import dev.tidemark.worker.table.LocalAggregate;
+import dev.tidemark.worker.table.RangeRows;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.tidemark.worker.table.LocalAggregate;
-import dev.tidemark.commit.format.LogFormat;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.tidemark.worker.table.RangeRows;
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowChange;
-import dev.tidemark.worker.store.RunDirectory;
-import dev.tidemark.worker.table.StoredTable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of one partition in a stage that deletes a range. The rows and the indexes need only the range. The chunks of the stage are
  * the gateway's corrections, from which it keeps the row count and the bounds of the keys up to date.
@@ -67,7 +68,8 @@ final class StagedRange {
 
     /** Starts to read the rows at the stage's snapshot, which must be readable, if any keyspace of {@code table} needs them. */
     void startPreparation(StoredTable table) {
-        boolean mayBeSmall = entry.rowCount() * ROW_OVERHEAD_BYTES <= tasks.pools().getMaxSmallRangeBytes();
+        boolean mayBeSmall =
+                entry.rowCount() * ROW_OVERHEAD_BYTES <= tasks.pools().getMaxSmallRangeBytes();
         List<DerivedKeyspace> targets = table.listUnmaskedKeyspaces(entry.range());
         List<DeltaTarget> aggregates = listAggregates(table);
         if (mayBeSmall ? targets.isEmpty() : aggregates.isEmpty()) {
@@ -101,20 +103,26 @@ final class StagedRange {
             tasks.pools().expediteSorts();
         }
         // A task that fails has failed the replica, which then never makes the commit visible.
-        Prepared prepared = started == null ? null : started.exceptionally(_ -> null).join();
+        Prepared prepared =
+                started == null ? null : started.exceptionally(_ -> null).join();
         if (corrections.isEmpty()) {
             return prepared;
         }
         switch (prepared) {
             case PreparedRows(Map<Bytes, RowChange> changes) -> {
                 for (RowChange correction : table.sumChunks(corrections, () -> {})) {
-                    changes.compute(correction.key(), (key, _) -> correction.oldRow() == null ? null : new RowChange(key, correction.oldRow(), null));
+                    changes.compute(
+                            correction.key(),
+                            (key, _) ->
+                                    correction.oldRow() == null ? null : new RowChange(key, correction.oldRow(), null));
                 }
             }
             case PreparedBatches(List<DeltaBatch> batches) -> {
                 CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                        tasks.pools().getSortPool(0), () -> DeltaBatch.write(tasks.directory(), table, listAggregates(table), corrections));
-                batches.add(batch.exceptionally(_ -> new DeltaBatch(0, Map.of())).join());
+                        tasks.pools().getSortPool(0),
+                        () -> DeltaBatch.write(tasks.directory(), table, listAggregates(table), corrections));
+                batches.add(
+                        batch.exceptionally(_ -> new DeltaBatch(0, Map.of())).join());
             }
             case null -> {}
         }
@@ -137,7 +145,9 @@ final class StagedRange {
     }
 
     private static List<DeltaTarget> listAggregates(StoredTable table) {
-        return table.getDeltaTargets().stream().filter(LocalAggregate.class::isInstance).toList();
+        return table.getDeltaTargets().stream()
+                .filter(LocalAggregate.class::isInstance)
+                .toList();
     }
 
     /** Returns null if the rows are too large. */

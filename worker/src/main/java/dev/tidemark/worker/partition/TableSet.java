@@ -1,7 +1,5 @@
 package dev.tidemark.worker.partition;
 
-import java.util.LinkedHashMap;
-import dev.tidemark.worker.store.RangeDeletion;
 import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
 import dev.tidemark.commit.control.StaleCommit;
@@ -14,6 +12,7 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.DeltaBatch;
@@ -21,6 +20,7 @@ import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +50,11 @@ final class TableSet {
     private volatile State state = new State(Catalog.INITIAL, Map.of(), Map.of(), Map.of());
 
     /** In {@code keyspaces}, the rows of a table precede its indexes. */
-    private record State(Catalog catalog, Map<Integer, StoredTable> tables, Map<Integer, Keyspace> keyspaces, Map<Integer, StoredTable> tablesByTargetId) {}
+    private record State(
+            Catalog catalog,
+            Map<Integer, StoredTable> tables,
+            Map<Integer, Keyspace> keyspaces,
+            Map<Integer, StoredTable> tablesByTargetId) {}
 
     TableSet(ReplicaTasks tasks, Manifest manifest) {
         this.tasks = tasks;
@@ -244,7 +248,9 @@ final class TableSet {
         if (historyOwner != null) {
             return historyOwner.getHistoryHorizon(horizon);
         }
-        return state.tablesByTargetId().get(keyspaceId) instanceof StoredTable owner ? owner.getRowHorizon(horizon) : horizon;
+        return state.tablesByTargetId().get(keyspaceId) instanceof StoredTable owner
+                ? owner.getRowHorizon(horizon)
+                : horizon;
     }
 
     private void bindTables(
@@ -261,7 +267,9 @@ final class TableSet {
         catalog.tables().forEach((id, definition) -> tables.put(id, new StoredTable(definition, provider, isUpgraded)));
         State previous = state;
         Map<Integer, StoredTable> tablesByTargetId = new HashMap<>();
-        tables.values().forEach(table -> table.getDeltaTargets().forEach(target -> tablesByTargetId.put(target.getId(), table)));
+        tables.values()
+                .forEach(table ->
+                        table.getDeltaTargets().forEach(target -> tablesByTargetId.put(target.getId(), table)));
         state = new State(catalog, tables, keyspaces, tablesByTargetId);
         previous.tables().forEach((id, table) -> {
             if (!tables.containsKey(id)) {

@@ -171,11 +171,20 @@ public final class ReadService implements AutoCloseable {
     public CompletableFuture<WorkerProtocol.ReadResponse> countRange(WorkerProtocol.CountRange request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
         int partition = request.cursor().partition();
-        Runnable count = () -> completeRead(ReplicaAccess.read(replicas, partition, request.timestamp(), request.timestamp(),
-                replica -> RangeCounter.countPage(replica, request, RangeCounter.PAGE_ENTRY_COUNT)), response);
+        Runnable count = () -> completeRead(
+                ReplicaAccess.read(
+                        replicas,
+                        partition,
+                        request.timestamp(),
+                        request.timestamp(),
+                        replica -> RangeCounter.countPage(replica, request, RangeCounter.PAGE_ENTRY_COUNT)),
+                response);
         runGuarded(response, () -> {
             checkServing(partition);
-            runWhenApplied(request.timestamp(), response, () -> enqueueRequest(writeScanPool, Cancellation::new, response, count));
+            runWhenApplied(
+                    request.timestamp(),
+                    response,
+                    () -> enqueueRequest(writeScanPool, Cancellation::new, response, count));
         });
         return response;
     }

@@ -81,7 +81,8 @@ final class CompactionPolicy {
      * Returns the oldest of {@code stored}, up to the newest that holds rows of range deletions, if merging them is worth the space that it
      * frees. The oldest rows of a table thus expire without a rewrite of the newer layers.
      */
-    static List<Layer> selectPurgeInputs(List<Layer> stored, RangeDeletions deletions, Horizon horizon, DiskSpace.Pressure pressure) {
+    static List<Layer> selectPurgeInputs(
+            List<Layer> stored, RangeDeletions deletions, Horizon horizon, DiskSpace.Pressure pressure) {
         if (deletions.needsFullPurge(stored, horizon.since())) {
             return stored;
         }

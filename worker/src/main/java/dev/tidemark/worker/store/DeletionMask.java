@@ -2,9 +2,10 @@ package dev.tidemark.worker.store;
 
 import dev.tidemark.core.Bytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
 /** Tells which versions the range deletions up to one timestamp have deleted. Not thread-safe. */
 final class DeletionMask {
     private final List<RangeDeletion> deletions;
@@ -24,7 +25,8 @@ final class DeletionMask {
      *
      * @param rowSnapshots opens the rows of the table at a timestamp; needed only for an index with unfinished deletions
      */
-    static @Nullable DeletionMask create(RangeDeletions deletions, long timestamp, @Nullable LongFunction<Snapshot> rowSnapshots) {
+    static @Nullable DeletionMask create(
+            RangeDeletions deletions, long timestamp, @Nullable LongFunction<Snapshot> rowSnapshots) {
         List<RangeDeletion> effective = deletions.listEffective(timestamp);
         return effective.isEmpty() ? null : new DeletionMask(effective, rowSnapshots);
     }
@@ -66,7 +68,8 @@ final class DeletionMask {
                         && version.compareKey(deletion.primaryKeys().minKey().getArray()) >= 0
                         && getMatcher(index).matchesValue(version);
             case LOOK_UP -> {
-                // The entry is older than the deletion, so it belongs to the row at that time, whatever has replaced that since.
+                // The entry is older than the deletion, so it belongs to the row at that time, whatever has replaced
+                // that since.
                 byte[] primaryKey = version.copyIndexedKey();
                 yield deletion.primaryKeys().contains(Bytes.wrap(primaryKey))
                         && getRowsBefore(index).get(primaryKey) instanceof byte[] row
@@ -87,7 +90,8 @@ final class DeletionMask {
     private Snapshot getRowsBefore(int index) {
         Snapshot rows = rowsBeforeDeletions[index];
         if (rows == null) {
-            rows = Objects.requireNonNull(rowSnapshots).apply(deletions.get(index).timestamp() - 1);
+            rows = Objects.requireNonNull(rowSnapshots)
+                    .apply(deletions.get(index).timestamp() - 1);
             rowsBeforeDeletions[index] = rows;
         }
         return rows;

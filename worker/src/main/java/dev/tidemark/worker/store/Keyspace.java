@@ -1,15 +1,15 @@
 package dev.tidemark.worker.store;
 
-import java.util.function.BiConsumer;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import dev.tidemark.core.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -181,7 +181,9 @@ public final class Keyspace {
     /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
     public @Nullable Cursor findUnsealedVersion(byte[] key) {
         Cursor version = memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
-        if (version != null && createMask(Long.MAX_VALUE) instanceof DeletionMask mask && mask.isDeleted(memtable, version)) {
+        if (version != null
+                && createMask(Long.MAX_VALUE) instanceof DeletionMask mask
+                && mask.isDeleted(memtable, version)) {
             version.setValue(null);
         }
         return version;
@@ -205,7 +207,8 @@ public final class Keyspace {
         RangeDeletions current = deletions;
         List<Layer> purgeable = current.listPurgeableLayers(getStoredLayers(), Long.MAX_VALUE);
         long remainingCount = current.estimateDeletedCount(purgeable, Long.MAX_VALUE);
-        double entryBytes = (double) purgeable.stream().mapToLong(Layer::getByteCount).sum()
+        double entryBytes = (double)
+                        purgeable.stream().mapToLong(Layer::getByteCount).sum()
                 / Math.max(1, purgeable.stream().mapToLong(Layer::getEntryCount).sum());
         for (RangeDeletion deletion : current.listAll().reversed()) {
             long rowCount = Math.min(remainingCount, deletion.rowCount());
@@ -286,7 +289,8 @@ public final class Keyspace {
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
     public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
-        RunLayer result = new LayerMerger(directory, options, limitHorizon(horizon), deletions, _ -> {}).mergeLayers(List.of(sealed), false);
+        RunLayer result = new LayerMerger(directory, options, limitHorizon(horizon), deletions, _ -> {})
+                .mergeLayers(List.of(sealed), false);
         replaceLayers(List.of(sealed), result);
         return result;
     }
@@ -345,7 +349,9 @@ public final class Keyspace {
     /** An unfinished deletion tells entries apart by their timestamps, so merges must keep those. */
     private Horizon limitHorizon(Horizon horizon) {
         List<RangeDeletion> unfinished = deletions.listUnfinished();
-        return unfinished.isEmpty() ? horizon : horizon.limitSince(unfinished.getFirst().timestamp() - 1);
+        return unfinished.isEmpty()
+                ? horizon
+                : horizon.limitSince(unfinished.getFirst().timestamp() - 1);
     }
 
     /** The caller must read {@link #layers} afterwards. */
@@ -363,7 +369,8 @@ public final class Keyspace {
 
     private void skipDeletedRange(RangeDeletion deletion) {
         if (deletion.test() == RangeDeletion.Test.KEY) {
-            DeletedRange range = new DeletedRange(deletion.range().lower(), deletion.range().upper(), deletion.timestamp());
+            DeletedRange range =
+                    new DeletedRange(deletion.range().lower(), deletion.range().upper(), deletion.timestamp());
             deletedRanges.addRange(range);
             deletedTails.addRange(range);
         }
@@ -375,20 +382,27 @@ public final class Keyspace {
                 .toList();
         boolean endsWithOldest = includesOldest && candidates.size() == adjacent.size();
         DiskSpace.Pressure pressure = directory.getSpace().getPressure();
-        List<Layer> purged = endsWithOldest ? CompactionPolicy.selectPurgeInputs(candidates, deletions, horizon, pressure) : List.of();
-        List<Layer> inputs = purged.isEmpty() ? CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure) : purged;
-        if (inputs.isEmpty() && mergingLayers.isEmpty() && listMissingLayerTimestamps().isEmpty()) {
+        List<Layer> purged = endsWithOldest
+                ? CompactionPolicy.selectPurgeInputs(candidates, deletions, horizon, pressure)
+                : List.of();
+        List<Layer> inputs = purged.isEmpty()
+                ? CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure)
+                : purged;
+        if (inputs.isEmpty()
+                && mergingLayers.isEmpty()
+                && listMissingLayerTimestamps().isEmpty()) {
             inputs = scanCosts.selectInputs(adjacent);
         }
         if (inputs.isEmpty()) {
             return null;
         }
         boolean discardsTombstones = endsWithOldest && inputs.getLast() == adjacent.getLast();
-        long outputBytes = CompactionPolicy.estimateLiveBytes(inputs, deletions, discardsTombstones ? horizon.since() : 0);
+        long outputBytes =
+                CompactionPolicy.estimateLiveBytes(inputs, deletions, discardsTombstones ? horizon.since() : 0);
         boolean freesSpace = discardsTombstones
                 && (options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS
                         || !purged.isEmpty()
- || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
+                        || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
         if (directory.tryClaimSpace(
                 outputBytes, freesSpace || needsUnpacedMerges() || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
             return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
@@ -439,7 +453,8 @@ public final class Keyspace {
                 if (!dropped) {
                     replaceLayers(
                             inputs,
-                            new LayerMerger(directory, options, horizon, applied, pacer).mergeLayers(inputs, includesOldest));
+                            new LayerMerger(directory, options, horizon, applied, pacer)
+                                    .mergeLayers(inputs, includesOldest));
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);
@@ -465,7 +480,12 @@ public final class Keyspace {
                     && stored.maxTimestamp() <= horizon.since()) {
                 replaceLayers(
                         List.of(layer),
-                        new RunLayer(stored.newest().retain(), null, stored.minTimestamp(), stored.maxTimestamp(), stored.purgeTimestamp()));
+                        new RunLayer(
+                                stored.newest().retain(),
+                                null,
+                                stored.minTimestamp(),
+                                stored.maxTimestamp(),
+                                stored.purgeTimestamp()));
             }
         }
     }

@@ -21,7 +21,12 @@ final class LayerMerger {
 
     private int unreportedBytes;
 
-    LayerMerger(RunDirectory directory, KeyspaceOptions options, Horizon horizon, RangeDeletions deletions, IntConsumer pacer) {
+    LayerMerger(
+            RunDirectory directory,
+            KeyspaceOptions options,
+            Horizon horizon,
+            RangeDeletions deletions,
+            IntConsumer pacer) {
         this.mask = DeletionMask.create(deletions, horizon.since(), null);
         this.pacer = pacer;
         this.directory = directory;
@@ -37,7 +42,9 @@ final class LayerMerger {
         try (LayerWriter writer = new LayerWriter(directory, options.getBloomKeyCount(entryCount))) {
             writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
             long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
-            long purgeTimestamp = inputs.stream().mapToLong(Layer::getPurgeTimestamp).reduce(mask == null ? 0 : mask.getNewestTimestamp(), Math::max);
+            long purgeTimestamp = inputs.stream()
+                    .mapToLong(Layer::getPurgeTimestamp)
+                    .reduce(mask == null ? 0 : mask.getNewestTimestamp(), Math::max);
             return writer.finishLayer(minTimestamp, inputs.getFirst().getMaxTimestamp(), purgeTimestamp);
         }
     }
@@ -123,7 +130,11 @@ final class LayerMerger {
             Run newestRun = newest.finish();
             try {
                 return new RunLayer(
-                        newestRun, superseded == null ? null : superseded.finish(), minTimestamp, maxTimestamp, purgeTimestamp);
+                        newestRun,
+                        superseded == null ? null : superseded.finish(),
+                        minTimestamp,
+                        maxTimestamp,
+                        purgeTimestamp);
             } catch (DiskFullException e) {
                 directory.releaseRuns(List.of(newestRun));
                 throw e;

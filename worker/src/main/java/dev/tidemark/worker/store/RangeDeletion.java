@@ -1,10 +1,11 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.Bytes;
 import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowRange;
+
 /**
  * Deletes at {@code timestamp} each row that is in {@code range} at {@code timestamp - 1}. It is part of the manifest.
  *
@@ -40,7 +41,8 @@ public record RangeDeletion(
 
     /** Returns a deletion with the effect of this one and of {@code earlier}, which it subsumes. */
     RangeDeletion absorb(RangeDeletion earlier) {
-        return new RangeDeletion(timestamp, range, missingValues, KeyBounds.unite(primaryKeys, earlier.primaryKeys), rowCount, test);
+        return new RangeDeletion(
+                timestamp, range, missingValues, KeyBounds.unite(primaryKeys, earlier.primaryKeys), rowCount, test);
     }
 
     /** Returns whether the first and the last key of {@code run} enclose any that this may delete. It is an estimate for long keys. */

@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+
 /**
  * The range deletions of one keyspace that reads must still apply. Immutable.
  *
@@ -53,7 +54,11 @@ public final class RangeDeletions {
     /** Returns the deletions that await their tombstones, oldest first. */
     public List<RangeDeletion> listUnfinished() {
         List<RangeDeletion> effective = listEffective(Long.MAX_VALUE);
-        return effective.isEmpty() ? effective : effective.stream().filter(deletion -> deletion.test() == RangeDeletion.Test.LOOK_UP).toList();
+        return effective.isEmpty()
+                ? effective
+                : effective.stream()
+                        .filter(deletion -> deletion.test() == RangeDeletion.Test.LOOK_UP)
+                        .toList();
     }
 
     /** Returns whether a further deletion should be staged as rows, because it would slow reads or checkpoints. */
@@ -76,13 +81,16 @@ public final class RangeDeletions {
     }
 
     RangeDeletions remove(long timestamp) {
-        return of(deletions.stream().filter(deletion -> deletion.timestamp() != timestamp).toList());
+        return of(deletions.stream()
+                .filter(deletion -> deletion.timestamp() != timestamp)
+                .toList());
     }
 
     /** Omits the oldest deletions up to {@code since} that affect none of {@code layers}. */
     RangeDeletions removePurged(List<Layer> layers, long since) {
         int count = (int) listBetween(0, since).stream()
-                .takeWhile(deletion -> deletion.test() != RangeDeletion.Test.LOOK_UP && layers.stream().noneMatch(deletion::affectsLayer))
+                .takeWhile(deletion -> deletion.test() != RangeDeletion.Test.LOOK_UP
+                        && layers.stream().noneMatch(deletion::affectsLayer))
                 .count();
         return count == 0 ? this : of(deletions.subList(count, deletions.size()));
     }
@@ -95,10 +103,13 @@ public final class RangeDeletions {
     /** Returns those of {@code layers} from which a merge at {@code since} is expected to remove entries. */
     List<Layer> listPurgeableLayers(List<Layer> layers, long since) {
         List<RangeDeletion> effective = listEffective(since);
-        return effective.isEmpty() ? List.of() : layers.stream()
-                .filter(layer -> effective.stream()
-                        .anyMatch(deletion -> deletion.affectsLayer(layer) && layer.getRuns().stream().anyMatch(deletion::overlapsRun)))
-                .toList();
+        return effective.isEmpty()
+                ? List.of()
+                : layers.stream()
+                        .filter(layer -> effective.stream()
+                                .anyMatch(deletion -> deletion.affectsLayer(layer)
+                                        && layer.getRuns().stream().anyMatch(deletion::overlapsRun)))
+                        .toList();
     }
 
     /** Estimates the entries of {@code layers} that the deletions up to {@code lastTimestamp} select. */

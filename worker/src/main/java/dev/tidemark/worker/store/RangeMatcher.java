@@ -1,11 +1,12 @@
 package dev.tidemark.worker.store;
 
+import com.google.common.primitives.Ints;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
-import com.google.common.primitives.Ints;
 import dev.tidemark.core.KeyCodec;
-import java.util.Objects;
 import dev.tidemark.core.ValueCodec;
+import java.util.Objects;
+
 /** Tests whether encoded rows are in the range of a deletion, without decoding them. Not thread-safe. */
 public final class RangeMatcher {
     private final RangeDeletion deletion;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param newest one entry for each key
  * @param superseded the other versions, if there are any
  */
-public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp, long purgeTimestamp) implements Layer {
+public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, long maxTimestamp, long purgeTimestamp)
+        implements Layer {
     @Override
     public long getPurgeTimestamp() {
         return purgeTimestamp;

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.ByteWriter;
+
 /** Presents an entry that no layer stores to code that reads the current entry of a cursor. It cannot move. */
 public final class SingleEntryCursor extends Cursor {
     /** The value stays in the array of {@code newValue}. */

@@ -1,16 +1,16 @@
 package dev.tidemark.worker.table;
 
-import java.util.Arrays;
 import dev.tidemark.core.ByteWriter;
-import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.SingleEntryCursor;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.SingleEntryCursor;
 import dev.tidemark.worker.store.ValueKind;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,9 @@ public record ChangeHistory(Keyspace keyspace, StoredTable table) {
             long timestamp = deletion.timestamp();
             byte[] stop = scanLayers(layers, start, timestamp - 1, visitor);
             if (stop == null) {
-                byte[] firstKey = getTimestamp(start) == timestamp ? Arrays.copyOfRange(start, Long.BYTES, start.length) : new byte[0];
+                byte[] firstKey = getTimestamp(start) == timestamp
+                        ? Arrays.copyOfRange(start, Long.BYTES, start.length)
+                        : new byte[0];
                 stop = scanDeletion(deletion, firstKey, visitor);
             }
             if (stop != null) {

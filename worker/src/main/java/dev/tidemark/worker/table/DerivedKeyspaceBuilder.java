@@ -1,6 +1,5 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.worker.store.RangeDeletion;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.core.ByteWriter;
@@ -14,6 +13,7 @@ import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.DiskSpace;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.store.RunDirectory;

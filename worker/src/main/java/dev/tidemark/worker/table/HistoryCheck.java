@@ -1,12 +1,12 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.worker.store.DiffList;
 import com.google.common.hash.Hashing;
-import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.RangeMatcher;
 import dev.tidemark.core.Row;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.RangeMatcher;
 import dev.tidemark.worker.store.RetainedLayers;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -63,15 +63,25 @@ public final class HistoryCheck implements AutoCloseable {
         AtomicLong visitedCount = new AtomicLong();
         byte[] start = ChangeHistory.encodePosition(snapshotTimestamp + 1, new byte[0]);
         byte[] unreadPosition = ChangeHistory.scanLayers(history.layers(), start, lastTimestamp, change -> {
-            DiffList.forEach(change.readValue(), (row, diff) -> sum.addAndGet(matcher.matchesRow(row) ? hashUpdate(table, Row.wrapEncoded(row), diff) : 0));
+            DiffList.forEach(
+                    change.readValue(),
+                    (row, diff) ->
+                            sum.addAndGet(matcher.matchesRow(row) ? hashUpdate(table, Row.wrapEncoded(row), diff) : 0));
             return visitedCount.incrementAndGet() < MAX_WINDOW_CHANGE_COUNT;
         });
-        return unreadPosition == null && rows.deletions().listBetween(snapshotTimestamp, lastTimestamp).isEmpty() && sum.get() != 0;
+        return unreadPosition == null
+                && rows.deletions()
+                        .listBetween(snapshotTimestamp, lastTimestamp)
+                        .isEmpty()
+                && sum.get() != 0;
     }
 
     /** Returns a hash whose sum over updates that cancel is 0. Manifests store such sums. */
     public static long hashUpdate(StoredTable table, Row row, long diff) {
-        return diff * Hashing.farmHashFingerprint64().hashBytes(table.decodeRow(row.getEncoded()).getEncoded()).asLong();
+        return diff
+                * Hashing.farmHashFingerprint64()
+                        .hashBytes(table.decodeRow(row.getEncoded()).getEncoded())
+                        .asLong();
     }
 
     @Override

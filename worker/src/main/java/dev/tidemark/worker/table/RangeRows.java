@@ -1,21 +1,22 @@
 package dev.tidemark.worker.table;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.tidemark.core.Bytes;
-import java.util.concurrent.CancellationException;
 import com.google.common.collect.Comparators;
-import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.commit.format.KeyBounds;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RangeMatcher;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows that a range deletion selects at one timestamp. It retains their layers, so that no later compaction can discard them.
  * One thread at a time uses it.
@@ -68,13 +69,19 @@ public final class RangeRows implements AutoCloseable {
         Bytes start = Comparators.max(Bytes.wrap(firstKey), bounds.minKey());
         List<byte[]> sortedKeys = isSparse(snapshot) ? sortKeys(new KeyBounds(start, bounds.maxKey())) : null;
         if (sortedKeys != null) {
-            return sortedKeys.stream().filter(key -> !visitor.visitKey(key, snapshot.get(key))).findFirst().orElse(null);
+            return sortedKeys.stream()
+                    .filter(key -> !visitor.visitKey(key, snapshot.get(key)))
+                    .findFirst()
+                    .orElse(null);
         }
         RangeMatcher matcher = new RangeMatcher(deletion);
         Cursor entry = snapshot.openCursor();
-        for (boolean found = entry.seek(start.getArray()); found && entry.compareKey(bounds.maxKey().getArray()) <= 0; found = entry.next()) {
+        for (boolean found = entry.seek(start.getArray());
+                found && entry.compareKey(bounds.maxKey().getArray()) <= 0;
+                found = entry.next()) {
             byte[] key = entry.copyKey();
-            if (!visitor.visitKey(key, !entry.isTombstone() && matcher.matchesValue(entry) ? entry.copyValue() : null)) {
+            if (!visitor.visitKey(
+                    key, !entry.isTombstone() && matcher.matchesValue(entry) ? entry.copyValue() : null)) {
                 return key;
             }
         }
@@ -113,7 +120,8 @@ public final class RangeRows implements AutoCloseable {
         return source instanceof SecondaryIndex
                 && sourceLayers != null
                 && deletion.rowCount() <= MAX_SORTED_KEY_COUNT
-                && snapshot.estimateKeyCount(bounds.minKey().getArray(), bounds.maxKey().getArray())
+                && snapshot.estimateKeyCount(
+                                bounds.minKey().getArray(), bounds.maxKey().getArray())
                         > SCANNED_ROWS_PER_LOOK_UP * deletion.rowCount();
     }
 
@@ -136,7 +144,8 @@ public final class RangeRows implements AutoCloseable {
     private void scanSource(Predicate<Cursor> visitor) {
         Snapshot snapshot = Objects.requireNonNull(sourceLayers).openSnapshot(timestamp);
         try (RangeScan scan = Objects.requireNonNull(source).getKeyspace().openScan(snapshot)) {
-            Cursor entry = scan.startRange(deletion.range().lower(), deletion.range().upper());
+            Cursor entry =
+                    scan.startRange(deletion.range().lower(), deletion.range().upper());
             while (entry != null && visitor.test(entry)) {
                 entry = scan.next();
             }

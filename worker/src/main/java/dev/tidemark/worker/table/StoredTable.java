@@ -1,11 +1,10 @@
 package dev.tidemark.worker.table;
 
 import com.google.common.collect.Iterables;
-import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.commit.format.RowRange;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -23,6 +22,7 @@ import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
+import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,8 +54,12 @@ public final class StoredTable implements DeltaTarget {
     public StoredTable(TableDefinition definition, KeyspaceProvider provider, boolean trustsDerivedKeyspaces) {
         this.definition = definition;
         this.rows = provider.getKeyspace(definition.id(), createRowOptions(definition), false);
-        this.history = new ChangeHistory(provider.getKeyspace(
-                getHistoryId(), ChangeHistory.createOptions(rows.getOptions().kind()), false), this);
+        this.history = new ChangeHistory(
+                provider.getKeyspace(
+                        getHistoryId(),
+                        ChangeHistory.createOptions(rows.getOptions().kind()),
+                        false),
+                this);
         // Changes of an accumulation table carry differences, from which no index entry or aggregate follows.
         if (!isAdditive()) {
             createDerivedKeyspaces(provider);
@@ -116,8 +120,10 @@ public final class StoredTable implements DeltaTarget {
         for (DerivedKeyspace derived : derivedKeyspaces) {
             Coverage coverage = derived.getKeyspace().getCoverage();
             if (!coverage.isAbandoned()) {
-                List<RangeDeletion> deferred = rows.getDeletions().listBetween(coverage.getFirstMissingTimestamp() - 1, horizon.since());
-                for (RangeDeletion deletion : Iterables.concat(deferred, derived.getKeyspace().getDeletions().listUnfinished())) {
+                List<RangeDeletion> deferred =
+                        rows.getDeletions().listBetween(coverage.getFirstMissingTimestamp() - 1, horizon.since());
+                for (RangeDeletion deletion : Iterables.concat(
+                        deferred, derived.getKeyspace().getDeletions().listUnfinished())) {
                     limited = limited.limitSince(deletion.timestamp() - 1);
                 }
             }
@@ -130,26 +136,31 @@ public final class StoredTable implements DeltaTarget {
         return deltaTargets.stream()
                 .filter(target -> !target.getKeyspace().getCoverage().isAbandoned())
                 .map(target -> target.getKeyspace().getDeletions())
-                .noneMatch(deletions -> deletions.isFull() || deletions.listUnfinished().size() >= MAX_UNFINISHED_DELETION_COUNT);
+                .noneMatch(deletions ->
+                        deletions.isFull() || deletions.listUnfinished().size() >= MAX_UNFINISHED_DELETION_COUNT);
     }
 
     /** Returns the table or an index in which {@code range} is contiguous, and that holds all rows at {@code timestamp}, if any. */
     public @Nullable DeltaTarget findRangeSource(RowRange range, long timestamp) {
         return readSources.stream()
-                .filter(source -> isContiguous(range, source) && source.getKeyspace().getCoverage().contains(timestamp))
+                .filter(source -> isContiguous(range, source)
+                        && source.getKeyspace().getCoverage().contains(timestamp))
                 .findFirst()
                 .orElse(null);
     }
 
     /** Returns the indexes and aggregates whose keys do not tell whether a row is in {@code range}. */
     public List<DerivedKeyspace> listUnmaskedKeyspaces(RowRange range) {
-        return derivedKeyspaces.stream().filter(derived -> !isContiguous(range, derived)).toList();
+        return derivedKeyspaces.stream()
+                .filter(derived -> !isContiguous(range, derived))
+                .toList();
     }
 
     /** Applies {@code deletion} to the rows, the history and the indexes in which its range is contiguous. Apply thread only. */
     public void deleteRange(RangeDeletion deletion) {
         for (DeltaTarget target : deltaTargets) {
-            if (isContiguous(deletion.range(), target) && !target.getKeyspace().getCoverage().isDeferred()) {
+            if (isContiguous(deletion.range(), target)
+                    && !target.getKeyspace().getCoverage().isDeferred()) {
                 target.getKeyspace().addDeletion(deletion.withTest(RangeDeletion.Test.KEY));
             } else if (target.getId() == getId()) {
                 rows.addDeletion(deletion.withTest(RangeDeletion.Test.VALUE));

@@ -1,7 +1,5 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.commit.format.RowRange;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
@@ -10,7 +8,9 @@ import static dev.tidemark.worker.TestSchema.TOTALS_ID;
 
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
@@ -57,7 +57,7 @@ final class RandomHistory {
     private final NavigableMap<Long, Map<Integer, List<Row>>> versions = new TreeMap<>();
     private final Map<Long, OpenStage> stages = new TreeMap<>();
     private final Map<Long, RowRange> rangesByStageId = new HashMap<>();
-    private int nextId =  TestSchema.FIRST_FREE_ID;
+    private int nextId = TestSchema.FIRST_FREE_ID;
     private long since;
 
     /** What a stage is meant to write, and what its chunks sum to so far. */
@@ -130,7 +130,8 @@ final class RandomHistory {
         stages.put(stageId, stage);
         rangesByStageId.put(stageId, range);
         rows.forEach(row -> stage.stagedItems().add(row, -1));
-        log.appendEntry(new ControlRecord.RangeStaged(stageId, ITEMS_ID, range, timestamp, primaryKeys, List.of((long) rows.size())));
+        log.appendEntry(new ControlRecord.RangeStaged(
+                stageId, ITEMS_ID, range, timestamp, primaryKeys, List.of((long) rows.size())));
         if (random.nextBoolean()) {
             endStage(stageId);
         }

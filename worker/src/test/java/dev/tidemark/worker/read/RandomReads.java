@@ -1,18 +1,18 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.commit.format.RowRange;
-import dev.tidemark.sql.catalog.TableDefinition;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
 import static dev.tidemark.worker.TestSchema.LABEL;
 
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.SortKey;
@@ -71,11 +71,14 @@ record RandomReads(Random random, RandomHistory history) {
     RowRange drawRange() {
         TableDefinition table = history.getTable(TestSchema.ITEMS_ID);
         if (table.columns().getLast().missingValue() instanceof Long value && random.nextInt(12) == 0) {
-            return new RowRange(List.of(table.columns().size() - 1), KeyCodec.encode(value), KeyCodec.encode(value + 1));
+            return new RowRange(
+                    List.of(table.columns().size() - 1), KeyCodec.encode(value), KeyCodec.encode(value + 1));
         }
         List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
         KeyCondition condition = drawCondition(columns, this::getValueCount);
-        return condition instanceof KeyCondition.All && random.nextInt(4) > 0 ? null : RowRange.fromCondition(condition);
+        return condition instanceof KeyCondition.All && random.nextInt(4) > 0
+                ? null
+                : RowRange.fromCondition(condition);
     }
 
     private List<SortKey> drawOrder() {

@@ -1,54 +1,54 @@
 package dev.tidemark.worker.read;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import dev.tidemark.core.Bytes;
-import dev.tidemark.worker.table.ChangeHistory;
-import dev.tidemark.commit.cluster.ClusterState;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.tidemark.core.Conditions;
-import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.worker.DamageReportCheck;
-import dev.tidemark.worker.store.DiffList;
-import dev.tidemark.commit.disk.HistoryUsage;
-import dev.tidemark.worker.store.Horizon;
-import java.io.IOException;
-import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.core.KeyCodec;
-import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.worker.store.Keyspace;
-import java.util.List;
-import dev.tidemark.log.LogEntry;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowChange;
-import dev.tidemark.commit.format.RowRange;
-import dev.tidemark.worker.store.Run;
-import java.util.Set;
-import dev.tidemark.worker.partition.SpaceMeter;
-import dev.tidemark.commit.control.StaleCommit;
-import dev.tidemark.worker.table.StoredTable;
-import dev.tidemark.sql.catalog.TableDefinition;
-import org.junit.jupiter.api.Test;
-import dev.tidemark.worker.TestLog;
-import dev.tidemark.worker.TestSchema;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tidemark.commit.protocol.WorkerProtocol;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.control.StaleCommit;
+import dev.tidemark.commit.disk.HistoryUsage;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Conditions;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.worker.DamageReportCheck;
+import dev.tidemark.worker.TestLog;
+import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.partition.SpaceMeter;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.Horizon;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.Run;
+import dev.tidemark.worker.table.ChangeHistory;
+import dev.tidemark.worker.table.StoredTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The states of a range deletion that a random history rarely reaches. The amount of an item is its id, and its category the last digit. */
 class RangeDeletionTest {
@@ -58,7 +58,9 @@ class RangeDeletionTest {
     private static final int AGGREGATE_ID = AMOUNT_INDEX_ID + 2;
     private static final TableDefinition ITEMS = TestSchema.defineItems(
             TestSchema.ITEM_COLUMNS,
-            List.of(new TableDefinition.Index(AMOUNT_INDEX_ID, "amount", List.of(AMOUNT)), new TableDefinition.Index(CATEGORY_INDEX_ID, "category", List.of(CATEGORY))),
+            List.of(
+                    new TableDefinition.Index(AMOUNT_INDEX_ID, "amount", List.of(AMOUNT)),
+                    new TableDefinition.Index(CATEGORY_INDEX_ID, "category", List.of(CATEGORY))),
             List.of(new TableDefinition.LocalAccumulation(AGGREGATE_ID, TestSchema.AMOUNT_BY_CATEGORY)));
 
     private final TestLog log = new TestLog(1);
@@ -73,7 +75,9 @@ class RangeDeletionTest {
         replica.useAllMemory();
         applyEntry(TestSchema.createCatalogChange(ITEMS));
         for (long start = 0; start < ROW_COUNT; start += 1000) {
-            writeItems(LongStream.range(start, start + 1000).mapToObj(RangeDeletionTest::createItem).toList());
+            writeItems(LongStream.range(start, start + 1000)
+                    .mapToObj(RangeDeletionTest::createItem)
+                    .toList());
         }
         Conditions.waitUntil(() -> replica.getReplica().getKeyspaces().stream().noneMatch(Keyspace::isBuilding));
         replica.getReplica().writeCheckpoint();
@@ -106,7 +110,8 @@ class RangeDeletionTest {
 
         mergeNewestLayers(ROW_COUNT);
 
-        assertThat(getKeyspace(ITEMS_ID).getLayers().getLast().getPurgeTimestamp()).isZero();
+        assertThat(getKeyspace(ITEMS_ID).getLayers().getLast().getPurgeTimestamp())
+                .isZero();
         assertItemsMatch();
     }
 
@@ -123,7 +128,8 @@ class RangeDeletionTest {
         replica.restart();
         replica.getReplica().runMaintenance();
         replica.getReplica().writeCheckpoint();
-        assertThat(getKeyspace(CATEGORY_INDEX_ID).getDeletions().listUnfinished()).hasSize(1);
+        assertThat(getKeyspace(CATEGORY_INDEX_ID).getDeletions().listUnfinished())
+                .hasSize(1);
         assertItemsMatch();
 
         waitForPasses();
@@ -151,14 +157,16 @@ class RangeDeletionTest {
 
         assertThat(sumLayerBytes(ITEMS_ID)).isGreaterThan(loadedBytes * 9 / 10);
         assertThat(sumLayerBytes(-ITEMS_ID)).isZero();
-        assertThat(getTable().getHistory().estimateChangeCount(timestamp - 1, timestamp)).isEqualTo(ROW_COUNT * 3 / 4);
+        assertThat(getTable().getHistory().estimateChangeCount(timestamp - 1, timestamp))
+                .isEqualTo(ROW_COUNT * 3 / 4);
         assertThat(measureHistory().getByteCount()).isGreaterThan(loadedBytes * 2 / 3);
         assertThat(measureHistory().computeSince(0)).isEqualTo(timestamp);
 
         replica.applyAndMerge(log, new Horizon(timestamp, 0, 0));
 
         assertThat(sumLayerBytes(ITEMS_ID)).isLessThan(loadedBytes / 3);
-        assertThat(replica.getReplica().getKeyspaces()).allMatch(keyspace -> keyspace.getDeletions().listAll().isEmpty());
+        assertThat(replica.getReplica().getKeyspaces())
+                .allMatch(keyspace -> keyspace.getDeletions().listAll().isEmpty());
         assertThat(measureHistory().getByteCount()).isZero();
         assertItemsMatch();
     }
@@ -167,7 +175,11 @@ class RangeDeletionTest {
     void repeatedExpiryAddsNoLayersAndVisitsOnlyItsOwnRows() {
         int layerCount = countLayers();
         for (int bound = 100; bound <= 10_000; bound += 100) {
-            var request = new WorkerProtocol.CountRange(ITEMS_ID, selectAmountsBelow(bound), log.getLastTimestamp(), new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+            var request = new WorkerProtocol.CountRange(
+                    ITEMS_ID,
+                    selectAmountsBelow(bound),
+                    log.getLastTimestamp(),
+                    new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
             WorkerProtocol.Rows page = RangeCounter.countPage(replica.getReplica(), request, 101);
             assertThat(RangeCount.fromPage(page).rowCount()).isEqualTo(100);
             assertThat(page.unfinished()).isEmpty();
@@ -184,7 +196,8 @@ class RangeDeletionTest {
     void manyDisjointRangesAreDeclinedUntilTheyArePurged() throws IOException {
         for (long start = 0; start < 32 * 500; start += 500) {
             RowRange range = new RowRange(List.of(ID), KeyCodec.encode(start), KeyCodec.encode(start + 499));
-            assertThat(replica.countRange(range, log.getLastTimestamp()).rowCount()).isEqualTo(499);
+            assertThat(replica.countRange(range, log.getLastTimestamp()).rowCount())
+                    .isEqualTo(499);
             deleteRange(range);
         }
         RowRange all = selectAmountsBelow(ROW_COUNT);
@@ -197,7 +210,9 @@ class RangeDeletionTest {
 
     @Test
     void historyOfScatteredRowsVisitsOnlyThem() {
-        List<Row> scattered = LongStream.range(0, 100).mapToObj(index -> Row.of(index * 199, 1L, -index - 1, "scattered")).toList();
+        List<Row> scattered = LongStream.range(0, 100)
+                .mapToObj(index -> Row.of(index * 199, 1L, -index - 1, "scattered"))
+                .toList();
         writeItems(scattered);
         long timestamp = deleteRange(selectAmountsBelow(0));
 
@@ -243,7 +258,8 @@ class RangeDeletionTest {
         }
 
         Conditions.waitUntil(() -> !DamageReportCheck.takeReports().isEmpty());
-        assertThat(replica.getReplica().listStaleCommits()).containsExactly(new StaleCommit(ITEMS_ID, ITEMS.name(), timestamp, false));
+        assertThat(replica.getReplica().listStaleCommits())
+                .containsExactly(new StaleCommit(ITEMS_ID, ITEMS.name(), timestamp, false));
         Conditions.waitUntil(() -> !replica.getReplica().getDirectory().hasOwningTasks());
         applyEntry();
         assertItemsMatch();
@@ -264,8 +280,17 @@ class RangeDeletionTest {
 
     private void stageRange(RowRange range) {
         stagedRange = range;
-        List<Bytes> keys = items.values().stream().filter(range.toCondition()::matches).map(ITEMS::encodePrimaryKey).toList();
-        applyEntry(new ControlRecord.RangeStaged(++stageId, ITEMS_ID, range, log.getLastTimestamp(), new KeyBounds(keys.getFirst(), keys.getLast()), List.of((long) keys.size())));
+        List<Bytes> keys = items.values().stream()
+                .filter(range.toCondition()::matches)
+                .map(ITEMS::encodePrimaryKey)
+                .toList();
+        applyEntry(new ControlRecord.RangeStaged(
+                ++stageId,
+                ITEMS_ID,
+                range,
+                log.getLastTimestamp(),
+                new KeyBounds(keys.getFirst(), keys.getLast()),
+                List.of((long) keys.size())));
     }
 
     private long commitRange() {
@@ -274,7 +299,11 @@ class RangeDeletionTest {
     }
 
     private void writeItems(List<Row> rows) {
-        log.addChanges(ITEMS_ID, rows.stream().map(row -> new RowChange(ITEMS.encodePrimaryKey(row), items.put(row.getLong(ID), row), row)).toList());
+        log.addChanges(
+                ITEMS_ID,
+                rows.stream()
+                        .map(row -> new RowChange(ITEMS.encodePrimaryKey(row), items.put(row.getLong(ID), row), row))
+                        .toList());
         applyEntry();
     }
 
@@ -289,43 +318,62 @@ class RangeDeletionTest {
 
     private void waitForPasses() {
         replica.setDeletionPassesPaused(false);
-        Conditions.waitUntil(() -> getKeyspace(CATEGORY_INDEX_ID).getDeletions().listUnfinished().isEmpty());
+        Conditions.waitUntil(() ->
+                getKeyspace(CATEGORY_INDEX_ID).getDeletions().listUnfinished().isEmpty());
     }
 
     /** Reads through the table, both indexes and the aggregate. */
     private void assertItemsMatch() {
         for (int column : List.of(ID, AMOUNT, CATEGORY)) {
             KeyCondition all = new KeyCondition.Range(List.of(column), Bytes.EMPTY, KeyCodec.encode(Long.MAX_VALUE));
-            assertThat(readRows(ReadSpec.of(ITEMS_ID, all)).stream().sorted(Comparator.comparingLong(row -> row.getLong(ID))).toList())
+            assertThat(readRows(ReadSpec.of(ITEMS_ID, all)).stream()
+                            .sorted(Comparator.comparingLong(row -> row.getLong(ID)))
+                            .toList())
                     .as("rows by column %s", column)
                     .isEqualTo(List.copyOf(items.values()));
         }
         var stored = new ReadSpec.StoredAccumulation(AGGREGATE_ID, KeyCondition.ALL, null);
-        Map<Long, Long> counts = readRows(new ReadSpec(ITEMS_ID, KeyCondition.ALL, null, new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, stored))).stream()
+        Map<Long, Long> counts = readRows(new ReadSpec(
+                        ITEMS_ID,
+                        KeyCondition.ALL,
+                        null,
+                        new ReadSpec.Accumulate(TestSchema.AMOUNT_BY_CATEGORY, stored)))
+                .stream()
                 .collect(Collectors.groupingBy(row -> row.getLong(0), Collectors.summingLong(row -> row.getLong(1))));
-        assertThat(counts).isEqualTo(items.values().stream().collect(Collectors.groupingBy(row -> row.getLong(CATEGORY), Collectors.counting())));
+        assertThat(counts)
+                .isEqualTo(items.values().stream()
+                        .collect(Collectors.groupingBy(row -> row.getLong(CATEGORY), Collectors.counting())));
     }
 
     private List<Row> readRows(ReadSpec spec) {
         List<Row> rows = new ArrayList<>();
         for (Bytes token = Bytes.EMPTY; token != null; ) {
-            WorkerProtocol.Rows page = replica.readPage(spec, token, null, replica.getReplica().getAppliedTimestamp(), false);
+            WorkerProtocol.Rows page =
+                    replica.readPage(spec, token, null, replica.getReplica().getAppliedTimestamp(), false);
             page.updates().forEach(update -> rows.add(update.row()));
-            token = page.unfinished().isEmpty() ? null : page.unfinished().getFirst().token();
+            token = page.unfinished().isEmpty()
+                    ? null
+                    : page.unfinished().getFirst().token();
         }
         return rows;
     }
 
     private HistoryUsage measureHistory() {
-        return SpaceMeter.measureReplicas(List.of(replica.getReplica()), replica.getPools(), 0, Set.of()).history();
+        return SpaceMeter.measureReplicas(List.of(replica.getReplica()), replica.getPools(), 0, Set.of())
+                .history();
     }
 
     private long sumLayerBytes(int keyspaceId) {
-        return getKeyspace(keyspaceId).getLayers().stream().flatMap(layer -> layer.getRuns().stream()).mapToLong(Run::getByteCount).sum();
+        return getKeyspace(keyspaceId).getLayers().stream()
+                .flatMap(layer -> layer.getRuns().stream())
+                .mapToLong(Run::getByteCount)
+                .sum();
     }
 
     private int countLayers() {
-        return replica.getReplica().getKeyspaces().stream().mapToInt(keyspace -> keyspace.getLayers().size()).sum();
+        return replica.getReplica().getKeyspaces().stream()
+                .mapToInt(keyspace -> keyspace.getLayers().size())
+                .sum();
     }
 
     private Keyspace getKeyspace(int id) {

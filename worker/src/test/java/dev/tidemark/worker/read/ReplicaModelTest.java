@@ -1,14 +1,14 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.core.KeyCodec;
-import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.commit.format.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.EncodedChanges;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -110,13 +110,18 @@ class ReplicaModelTest {
         long last = history.log.getLastTimestamp();
         long timestamp = random.nextBoolean() ? last : random.nextLong(history.getSince(), last + 1);
         TestReplica counter = replicas.get(random.nextInt(2));
-        List<Row> rows = range == null ? List.of() : history.getRows(TestSchema.ITEMS_ID, timestamp).stream().filter(range.toCondition()::matches).toList();
+        List<Row> rows = range == null
+                ? List.of()
+                : history.getRows(TestSchema.ITEMS_ID, timestamp).stream()
+                        .filter(range.toCondition()::matches)
+                        .toList();
         KeyBounds primaryKeys = null;
         for (Row row : rows) {
             primaryKeys = KeyBounds.extend(primaryKeys, KeyCodec.encode(row.get(TestSchema.ID)));
         }
         if (primaryKeys != null) {
-            assertThat(counter.countRange(range, timestamp)).isIn(new RangeCount(0, rows.size(), primaryKeys), new RangeCount(0, RangeCount.DECLINED, null));
+            assertThat(counter.countRange(range, timestamp))
+                    .isIn(new RangeCount(0, rows.size(), primaryKeys), new RangeCount(0, RangeCount.DECLINED, null));
             rangeCount++;
             history.appendRangeDeletion(range, timestamp, rows, primaryKeys);
         }

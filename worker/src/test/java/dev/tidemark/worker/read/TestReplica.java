@@ -1,9 +1,5 @@
 package dev.tidemark.worker.read;
 
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.commit.format.KeyBounds;
-import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.commit.format.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -11,7 +7,10 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Conditions;
@@ -33,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,12 +92,18 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.CountRange(TestSchema.ITEMS_ID, range, timestamp, cursors.getFirst());
-            WorkerProtocol.Rows page = ReplicaAccess.read(this, 0, timestamp, timestamp, current -> RangeCounter.countPage(current, request, 50));
+            WorkerProtocol.Rows page = ReplicaAccess.read(
+                    this, 0, timestamp, timestamp, current -> RangeCounter.countPage(current, request, 50));
             RangeCount count = RangeCount.fromPage(page);
             if (count.rowCount() == RangeCount.DECLINED) {
                 return count;
             }
-            sum = new RangeCount(0, sum.rowCount() + count.rowCount(), count.primaryKeys() == null ? sum.primaryKeys() : KeyBounds.unite(sum.primaryKeys(), count.primaryKeys()));
+            sum = new RangeCount(
+                    0,
+                    sum.rowCount() + count.rowCount(),
+                    count.primaryKeys() == null
+                            ? sum.primaryKeys()
+                            : KeyBounds.unite(sum.primaryKeys(), count.primaryKeys()));
             cursors = page.unfinished();
         }
         return sum;

@@ -211,7 +211,9 @@ class WideningViewTest {
                         current.horizon(),
                         current.keyspaces(),
                         current.stages(),
-                        0, List.of(), List.of()));
+                        0,
+                        List.of(),
+                        List.of()));
         replica.restart();
 
         Set<Integer> retainedIds =

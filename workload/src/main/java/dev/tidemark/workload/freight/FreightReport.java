@@ -41,8 +41,8 @@ public record FreightReport(
         return summary;
     }
 
-    /** The row count and duration of one sweep. */
-    public record SweepResult(long rowCount, double seconds, long unsentHoldUpdates) {}
+    /** The row count and duration of one sweep. {@code phase} tells its kind. */
+    public record SweepResult(String phase, long rowCount, double seconds, long unsentHoldUpdates) {}
 
     @Override
     public void printFigures(PrintStream output) {
@@ -60,8 +60,8 @@ public record FreightReport(
             }
         });
         output.println();
-        sweeps.forEach(
-                sweep -> output.printf(Locale.ROOT, "Sweep: %,d rows in %.2f s%n", sweep.rowCount(), sweep.seconds()));
+        sweeps.forEach(sweep -> output.printf(
+                Locale.ROOT, "Sweep: %,d rows in %.2f s (%s)%n", sweep.rowCount(), sweep.seconds(), sweep.phase()));
         output.printf(
                 Locale.ROOT,
                 "Retries %d, refusals %d, abandoned %d, unknown outcomes %d (%d committed), reconnects %d, unsent %d%n",

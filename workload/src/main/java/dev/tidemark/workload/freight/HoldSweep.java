@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 
 /** Runs sweeps of {@code holds} against concurrent hold writers. Confined to the thread that controls the run. */
 final class HoldSweep {
-    private static final Sql SWEEP = Sql.of("DELETE FROM holds WHERE created_at < now() - interval '6 hours'");
+
     private static final Duration WRITER_LEAD_TIME = Duration.ofSeconds(2);
     private static final int RELOAD_SESSION_COUNT = 4;
     private static final int RELOAD_CHUNK_ROW_COUNT = 5000;
@@ -59,7 +59,11 @@ final class HoldSweep {
 
     /** Runs and checks one sweep, with one hold writer per client in {@code writerClients}. */
     SweepResult runSweep(
-            List<RetryingClient> writerClients, RunOptions options, LatencyRecorder recorder, SplittableRandom seeds)
+            SweepKind kind,
+            List<RetryingClient> writerClients,
+            RunOptions options,
+            LatencyRecorder recorder,
+            SplittableRandom seeds)
             throws SQLException {
         recorder.startPhase(Phase.BEFORE_SWEEP, System.nanoTime());
         prepareHolds();
@@ -76,25 +80,36 @@ final class HoldSweep {
                     () -> createHoldUpdate(tracker, random),
                     random);
         }
-        long deletedCount;
+        long rowCount;
+        long earlierRenewalCount;
         long elapsedNanos;
         long unsentCount;
         try {
             Uninterruptibles.sleepUninterruptibly(WRITER_LEAD_TIME);
-            tracker.setState(SweepTracker.State.SENT);
+            earlierRenewalCount = tracker.getRenewedCount();
+            tracker.setState(kind == SweepKind.UPDATE ? SweepTracker.State.NOT_SENT : SweepTracker.State.SENT);
             long startNanos = System.nanoTime();
-            recorder.startPhase(Phase.SWEEP, startNanos);
-            deletedCount = client.write(SWEEP).rowCount();
+            recorder.startPhase(kind.phase, startNanos);
+            rowCount = client.write(Sql.of(kind.sql)).rowCount();
             elapsedNanos = System.nanoTime() - startNanos;
-            tracker.setState(SweepTracker.State.ACKNOWLEDGED);
-            recorder.startPhase(Phase.AFTER_SWEEP, startNanos + elapsedNanos);
+            tracker.setState(kind == SweepKind.UPDATE ? SweepTracker.State.NOT_SENT : SweepTracker.State.ACKNOWLEDGED);
+            recorder.startPhase(kind.nextPhase, startNanos + elapsedNanos);
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(options.afterSweepSeconds));
         } finally {
             recorder.startPhase(Phase.BEFORE_SWEEP, System.nanoTime());
             unsentCount = writers.stopSessions();
         }
-        tracker.checkSweep(deletedCount, client.readIds(Sql.of("SELECT id FROM holds WHERE id <= ?", backdatedCount)));
-        return new SweepResult(deletedCount, TimeUnit.NANOSECONDS.toMillis(elapsedNanos) / 1e3, unsentCount);
+        if (kind == SweepKind.UPDATE) {
+            tracker.checkLargeUpdate(
+                    rowCount,
+                    earlierRenewalCount,
+                    client.readIds(
+                            Sql.of("SELECT id FROM holds WHERE id <= ? AND reason <> 'expired'", backdatedCount)));
+        } else {
+            tracker.checkSweep(rowCount, client.readIds(Sql.of("SELECT id FROM holds WHERE id <= ?", backdatedCount)));
+        }
+        return new SweepResult(
+                kind.phase.getLabel(), rowCount, TimeUnit.NANOSECONDS.toMillis(elapsedNanos) / 1e3, unsentCount);
     }
 
     /** One update in four renews the hold, which removes it from the sweep's predicate. */

@@ -131,7 +131,7 @@ final class LatencyRecorder {
     /** Summarizes each measured phase that has ended. */
     Map<String, Map<String, LatencySummary>> summarizePhases() {
         Map<String, Map<String, LatencySummary>> summaries = new LinkedHashMap<>();
-        for (Phase phase : EnumSet.range(Phase.STEADY, Phase.AFTER_SWEEP)) {
+        for (Phase phase : EnumSet.range(Phase.STEADY, Phase.AFTER_LARGE_UPDATE)) {
             double seconds = getSeconds(phase);
             if (seconds > 0) {
                 summaries.put(phase.getLabel(), summarizeKinds(requireNonNull(totals.get(phase)), seconds));

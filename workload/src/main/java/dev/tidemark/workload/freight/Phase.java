@@ -14,6 +14,11 @@ enum Phase {
     SWEEP,
     /** The hold writers continue while the server merges the sweep. */
     AFTER_SWEEP,
+    // The same two for the other kinds of sweep.
+    FILTERED_SWEEP,
+    AFTER_FILTERED_SWEEP,
+    LARGE_UPDATE,
+    AFTER_LARGE_UPDATE,
     /** No further requests are scheduled. */
     DRAIN;
 

@@ -72,7 +72,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             Dataset dataset = FreightSchema.readDataset(client);
             System.err.println("Reading the initial state and connecting");
             HoldSweep sweep = new HoldSweep(database, client, dataset, violations);
-            boolean runsSweeps = options.sweepCount > 0 && share.isFirst();
+            boolean runsSweeps = !options.listSweeps().isEmpty() && share.isFirst();
             if (runsSweeps) {
                 sweep.prepareHolds();
             }
@@ -101,8 +101,8 @@ public final class RunFreightCommand implements Callable<Integer> {
                     if (options.burstRate > 0) {
                         unsentCount += runBurst(sessions, seeds);
                     }
-                    for (int index = 0; runsSweeps && index < options.sweepCount; index++) {
-                        sweeps.add(sweep.runSweep(holdWriters, options, recorder, seeds));
+                    for (SweepKind kind : runsSweeps ? options.listSweeps() : List.<SweepKind>of()) {
+                        sweeps.add(sweep.runSweep(kind, holdWriters, options, recorder, seeds));
                     }
                     if (!share.isFirst()) {
                         followSweeps(generators);

@@ -6,6 +6,9 @@ import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.Dialect;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -33,6 +36,16 @@ final class RunOptions {
 
     @Option(names = "--sweeps", description = "Sweeps after the steady phase (default: ${DEFAULT-VALUE}).")
     int sweepCount = 1;
+
+    @Option(
+            names = "--filtered-sweeps",
+            description = "Then, sweeps with a further condition that no index answers (default: ${DEFAULT-VALUE}).")
+    int filteredSweepCount;
+
+    @Option(
+            names = "--large-updates",
+            description = "Then, UPDATEs of the rows that a sweep deletes (default: ${DEFAULT-VALUE}).")
+    int largeUpdateCount;
 
     @Option(
             names = "--after-sweep",
@@ -128,6 +141,9 @@ final class RunOptions {
                 warmupSeconds >= 0 && sweepCount >= 0 && afterSweepSeconds >= 0 && getHoldWriterCount() >= 0,
                 "--warmup, --sweeps, --after-sweep and --hold-writers must not be negative");
         checkArgument(
+                filteredSweepCount >= 0 && largeUpdateCount >= 0,
+                "--filtered-sweeps and --large-updates must not be negative");
+        checkArgument(
                 getCorrectionRate() >= 0 && getPipelineRate() >= 0 && getIngestRate() >= 0 && readsPerCorrection >= 0,
                 "rates must not be negative");
         checkArgument(
@@ -145,6 +161,15 @@ final class RunOptions {
     /** PostgreSQL has no outcome look-up with which to resolve a timeout. */
     Duration getSocketTimeout(Dialect dialect) {
         return dialect == Dialect.TIDEMARK ? Duration.ofSeconds(socketTimeoutSeconds) : Database.BULK_TIMEOUT;
+    }
+
+    List<SweepKind> listSweeps() {
+        return Stream.of(
+                        Collections.nCopies(sweepCount, SweepKind.PLAIN),
+                        Collections.nCopies(filteredSweepCount, SweepKind.FILTERED),
+                        Collections.nCopies(largeUpdateCount, SweepKind.UPDATE))
+                .flatMap(List::stream)
+                .toList();
     }
 
     GeneratorShare getShare() {

@@ -13,6 +13,7 @@ final class SweepTracker {
     private final int backdatedCount;
     private final Violations violations;
     private final BitSet renewed = new BitSet();
+    private final BitSet updated = new BitSet();
     private final BitSet foundAfterSweep = new BitSet();
     private final BitSet foundMissing = new BitSet();
     private volatile State state = State.NOT_SENT;
@@ -45,6 +46,7 @@ final class SweepTracker {
         if (holdId > backdatedCount) {
             return;
         }
+        updated.set(holdId);
         if (rowCount == 0) {
             foundMissing.set(holdId);
         } else if (stateAtSend == State.ACKNOWLEDGED) {
@@ -64,5 +66,24 @@ final class SweepTracker {
                 .filter(id -> !renewed.get(id))
                 .forEach(id ->
                         violations.report("sweep_skipped", "hold %d was not renewed but exists after the sweep", id));
+    }
+
+    synchronized int getRenewedCount() {
+        return renewed.cardinality();
+    }
+
+    /**
+     * Checks an UPDATE in place of the DELETE, after all hold updates have ended. It cannot tell which of two updates of a hold came first.
+     *
+     * @param earlierRenewalCount {@link #getRenewedCount} from before it was sent
+     * @param unchanged the backdated holds that lack its value
+     */
+    synchronized void checkLargeUpdate(long rowCount, long earlierRenewalCount, BitSet unchanged) {
+        long nearestCount =
+                Math.clamp(rowCount, backdatedCount - renewed.cardinality(), backdatedCount - earlierRenewalCount);
+        violations.checkEquals("sweep_count", "rows updated", nearestCount, rowCount);
+        unchanged.stream()
+                .filter(id -> !updated.get(id))
+                .forEach(id -> violations.report("sweep_skipped", "hold %d was not updated", id));
     }
 }

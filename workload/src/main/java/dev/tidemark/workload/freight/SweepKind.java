@@ -1,0 +1,19 @@
+package dev.tidemark.workload.freight;
+
+/** The large statements on the backdated holds. All select the same rows. */
+enum SweepKind {
+    PLAIN("DELETE FROM holds WHERE %s", Phase.SWEEP, Phase.AFTER_SWEEP),
+    /** No index answers its second condition. */
+    FILTERED("DELETE FROM holds WHERE %s AND reason <> 'legal'", Phase.FILTERED_SWEEP, Phase.AFTER_FILTERED_SWEEP),
+    UPDATE("UPDATE holds SET reason = 'expired' WHERE %s", Phase.LARGE_UPDATE, Phase.AFTER_LARGE_UPDATE);
+
+    final String sql;
+    final Phase phase;
+    final Phase nextPhase;
+
+    SweepKind(String template, Phase phase, Phase nextPhase) {
+        this.sql = template.formatted("created_at < now() - interval '6 hours'");
+        this.phase = phase;
+        this.nextPhase = nextPhase;
+    }
+}
