@@ -103,9 +103,11 @@ final class DiskAdmission {
         if (!stage.isDeletion() && limits.refusesGrowth()) {
             return new SequencerResponse.Refused(limits.createGrowthError());
         }
+        // A range stores no rows, so it needs no more space than a small deletion.
+        long deletionBytes = request.range() != null ? limits.deletionBytes() : limits.stagedDeletionBytes();
         // Half of the allowance remains for small commits.
         if (stage.isDeletion()
-                ? fits(byteCount, limits.stagedDeletionBytes())
+                ? fits(byteCount, deletionBytes)
                 : fits(byteCount, limits.growthBytes() / 2) && stage.getByteCount() <= limits.stageBytes()) {
             admittedBytes += byteCount;
             waitTimestampsByStageId.remove(request.stageId());

@@ -37,6 +37,9 @@ class FullDiskTest {
     private static final long MAX_SETTLED_BYTES = 65 << 20;
 
     private static final int BATCH_ROW_COUNT = 500;
+    /** Its condition is no range, so it stages the rows. */
+    private static final String DELETE_AS_ROWS = "DELETE FROM scans WHERE length(payload) > 0";
+
     private static final String DISK_FULL = "53100";
     private static final String INSERT_SCANS =
             "INSERT INTO scans SELECT n, n %% 100, repeat(md5(n::text), 30) FROM generate_series(%d, %d) n";
@@ -78,7 +81,7 @@ class FullDiskTest {
 
             reader.setAutoCommit(false);
             assertThat(readLong(reader, "SELECT count(*) FROM docks")).isEqualTo(1);
-            assertThat(executeUpdate(connection, "DELETE FROM scans")).isEqualTo(ROW_COUNT);
+            assertThat(executeUpdate(connection, DELETE_AS_ROWS)).isEqualTo(ROW_COUNT);
             TestCluster.waitUntil(
                     "the space of the rows is free",
                     () -> cluster.describeNodes().stream()
@@ -89,6 +92,29 @@ class FullDiskTest {
             assertThat(endedHold.getSQLState()).isEqualTo("72000");
             assertThat(endedHold.getMessage()).contains("low on space");
             assertThat(cluster.describeNodes()).extracting(NodeSummary::pid).doesNotContainNull();
+        }
+    }
+
+    @Test
+    void deletesARangeWithoutSpaceForItsRows() throws Exception {
+        try (TestCluster cluster = TestCluster.start(NODE_COUNT, "max-disk-mb=" + (DISK_BYTES >> 20));
+                Connection connection = cluster.connect()) {
+            executeAll(
+                    connection,
+                    "CREATE TABLE scans (id int PRIMARY KEY, dock int, payload text)",
+                    "CREATE INDEX ON scans (dock)");
+            fillDisks(cluster, connection);
+            cluster.describeNodes().forEach(node -> resizeBallast(node, 12 << 20));
+            TestCluster.waitUntil(
+                    "updates are refused",
+                    () -> !tryExecute(connection, "UPDATE scans SET dock = 1 - dock WHERE id = 1"));
+
+            assertThat(executeUpdate(connection, "DELETE FROM scans WHERE id > 1000"))
+                    .isEqualTo(ROW_COUNT - 1000);
+
+            TestCluster.waitUntil("writes resume", () -> tryExecute(connection, "INSERT INTO scans VALUES (0, 0, '')"));
+            assertThat(readLong(connection, "SELECT count(*) FROM scans WHERE dock >= 0"))
+                    .isEqualTo(1001);
         }
     }
 
