@@ -70,7 +70,15 @@ Clusters of 0.2.0 and 0.3.0 with 1,000 rows took 12.1 and 11.5 s. In each run ex
 
 The recorded files of 0.4.0 predate its last commit, but no product source changed in between. The released build opens them without repairing anything, and restores their backup.
 
-## Left for rolling upgrades
+## Rolling upgrades
 
-None of these needs another format: a setting that lowers the range which a node reports, so that an operator can hold the version after the last restart; a test with two builds;
-and running the raise under load, where it competes with DDL like any change of the catalog. Only one version exists so far, so no format has been gated by it yet.
+| When the version rises | Result |
+|---|---|
+| By itself, after the last node's restart | The first design. It left no time in which the new release runs everywhere and can still be withdrawn |
+| The same, with a node setting that holds it | Safe only for an operator who has read about it, and removing the setting needs another rolling restart |
+| **On a command** | Chosen. It runs the steps in its own process, like a restore, so no node needs a new call. `cluster status` warns until then |
+
+A node also stores the version in its data directory. Otherwise an earlier release would open its files first, and might take a later format for damage.
+
+`.ci/check-rolling-upgrade` builds a second release from a patch that adds a call, a component of a log record and another result of `md5`. It follows the manual's steps while a session on another
+gateway writes, goes back on one node, commits a transaction across the raise, and compares a view over `md5` with its table throughout. The history checker then repeats the upgrade between kills.

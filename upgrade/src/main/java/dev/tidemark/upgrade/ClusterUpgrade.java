@@ -29,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the cluster to the highest version that all nodes support. Every gateway tries, and each step may be repeated, except the
+ * Raises the cluster to the highest version that all nodes support: on an operator's command, or by itself if this release cannot serve
+ * at the cluster's version. Then every gateway tries, and each step may be repeated, except the
  * last: one change of the catalog, which converts the definitions and raises the version. It commits only over the catalog that it was
  * computed from, so exactly one gateway succeeds. Below {@link Catalog#isUpgraded}, gateways admit no clients and maintain no views.
  */
@@ -52,7 +53,7 @@ public final class ClusterUpgrade implements AutoCloseable {
         uniqueKeyRepair = new UniqueKeyRepair(coordinator, cancellation);
     }
 
-    /** Starts a thread that acts while {@code isAvailable}, and ends once the cluster has the highest version of this release. */
+    /** Starts a thread that acts while {@code isAvailable}, and ends once the cluster has a version of this release. */
     public static ClusterUpgrade start(
             ClusterCoordinator coordinator,
             LeaderClient leader,
@@ -62,14 +63,28 @@ public final class ClusterUpgrade implements AutoCloseable {
         upgrade.task.start(
                 POLL_INTERVAL,
                 () -> {
-                    if (coordinator.getCatalog().clusterVersion() >= VersionRange.SUPPORTED.max()) {
+                    if (coordinator.getCatalog().isUpgraded()) {
                         upgrade.close();
                     } else if (isAvailable.getAsBoolean()) {
-                        upgrade.tryRaiseVersion();
+                        Catalog catalog = coordinator.refreshCatalog(upgrade.cancellation);
+                        if (!catalog.isUpgraded()) {
+                            upgrade.tryRaiseVersion(catalog);
+                        }
                     }
                 },
                 () -> {});
         return upgrade;
+    }
+
+    /** Returns the version that the cluster has afterwards. It starts again if DDL commits first. */
+    public static int raiseVersion(ClusterCoordinator coordinator, LeaderClient leader, SystemCatalog systemCatalog) {
+        try (ClusterUpgrade upgrade = new ClusterUpgrade(coordinator, leader, systemCatalog)) {
+            Catalog catalog;
+            do {
+                catalog = coordinator.refreshCatalog(upgrade.cancellation);
+            } while (upgrade.tryRaiseVersion(catalog));
+            return catalog.clusterVersion();
+        }
     }
 
     @Override
@@ -77,11 +92,11 @@ public final class ClusterUpgrade implements AutoCloseable {
         task.close();
     }
 
-    private void tryRaiseVersion() {
-        Catalog catalog = coordinator.refreshCatalog(cancellation);
+    /** Returns false if the nodes allow no higher version than that of {@code catalog}. */
+    private boolean tryRaiseVersion(Catalog catalog) {
         int targetVersion = VersionPolicy.computeTarget(VersionRange.SUPPORTED, callLeader(ControlProtocol.GET_REPORT));
         if (targetVersion <= catalog.clusterVersion()) {
-            return;
+            return false;
         }
         boolean ranRelease2 = false;
         List<Statement> writes = List.of();
@@ -93,6 +108,7 @@ public final class ClusterUpgrade implements AutoCloseable {
             }
         }
         commitCatalog(CatalogUpgrade.upgradeCatalog(catalog, ranRelease2, targetVersion, systemCatalog), writes);
+        return true;
     }
 
     /** Repairs what invalid commits of releases up to 0.3.0 could damage. A log of 0.4.0 records that as done. */

@@ -24,6 +24,7 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NettyTransport;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.upgrade.ClusterUpgrade;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -160,6 +161,11 @@ public final class AdminClient implements AutoCloseable {
     /** Call it at most once. */
     public SystemCatalog createSystemCatalog(ClusterCoordinator coordinator) {
         return Gateway.createSystemCatalog(coordinator, transport, leader);
+    }
+
+    /** Returns the version that the cluster has afterwards. */
+    int raiseVersion(ClusterCoordinator coordinator) {
+        return ClusterUpgrade.raiseVersion(coordinator, leader, createSystemCatalog(coordinator));
     }
 
     public void assignRoles(int nodeId, Set<Topology.Role> roles) {

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Start, inspect and change a cluster.",
-        subcommands = {StartCommand.class, TopCommand.class})
+        subcommands = {StartCommand.class, TopCommand.class, RaiseVersionCommand.class})
 public final class ClusterCommand {
     private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(15);
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(30);

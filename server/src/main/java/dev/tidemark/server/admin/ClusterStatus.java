@@ -46,7 +46,10 @@ record ClusterStatus(
                         new TreeMap<>(Maps.transformValues(
                                 Maps.filterValues(report.nodes(), NodeReport::isLive),
                                 node -> node.heartbeat().supportedVersions())),
-                        listWarnings(report.topology(), report.tolerance()));
+                        Stream.concat(
+                                        listWarnings(report.topology(), report.tolerance()).stream(),
+                                        checkVersion(report))
+                                .toList());
     }
 
     static List<String> listWarnings(Topology topology, FaultTolerance tolerance) {
@@ -80,6 +83,16 @@ record ClusterStatus(
                 : nodeIdsByRange.entrySet().stream()
                         .map(group -> "; nodes %s support %s".formatted(group.getValue(), group.getKey()))
                         .collect(Collectors.joining("", "cluster version: " + clusterVersion, "\n"));
+    }
+
+    private static Stream<String> checkVersion(ClusterReport report) {
+        return report.clusterVersion() >= VersionRange.SUPPORTED.min()
+                        && report.nodes().values().stream()
+                                .anyMatch(node -> node.isLive()
+                                        && node.heartbeat().supportedVersions().max() > report.clusterVersion())
+                ? Stream.of(
+                        "an upgrade is incomplete; once all nodes run the new release, run 'tidemark cluster raise-version'")
+                : Stream.empty();
     }
 
     private static Stream<String> checkTruncation(FaultTolerance tolerance) {

@@ -3,6 +3,7 @@ package dev.tidemark.server.node;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.support.AtomicFiles;
 import dev.tidemark.server.support.FilePermissions;
@@ -34,6 +35,7 @@ final class DataDirectory implements AutoCloseable {
     private static final String WORKER_REMEDY =
             "move it elsewhere, and the node will copy its partitions from the cluster";
     private static final String LOG_ID_FILE_NAME = "log-id";
+    private static final String VERSION_FILE_NAME = "cluster-version";
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
@@ -42,6 +44,7 @@ final class DataDirectory implements AutoCloseable {
     private final Path path;
     private final ProcessLock lock;
     private @Nullable String checkedLogId;
+    private int storedClusterVersion;
 
     /** Whether the worker's directory existed without a log id, as in 0.3.0, and has not been compared with the cluster yet. */
     private boolean hasUnverifiedWorkerData;
@@ -62,6 +65,7 @@ final class DataDirectory implements AutoCloseable {
                 config.dataDirectory(),
                 ProcessLock.acquire(config.dataDirectory().resolve(ProcessLock.DIRECTORY_LOCK_NAME), LOCK_TIMEOUT));
         try {
+            directory.checkClusterVersion();
             directory.checkIdentity(config);
             directory.checkWorkerLogId();
             directory.restrictSubdirectories();
@@ -110,6 +114,28 @@ final class DataDirectory implements AutoCloseable {
             checkedLogId = logId;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Makes an earlier release refuse this directory before it reads any other file. After a failure, the next call tries again. */
+    synchronized void recordClusterVersion(int version) {
+        if (version > storedClusterVersion) {
+            try {
+                AtomicFiles.write(path.resolve(VERSION_FILE_NAME), appendChecksum(version + "\n"));
+                storedClusterVersion = version;
+            } catch (IOException failure) {
+                LOGGER.debug("cannot store the cluster version {}", version, failure);
+            }
+        }
+    }
+
+    private void checkClusterVersion() throws IOException {
+        String stored = readVerified(path.resolve(VERSION_FILE_NAME));
+        storedClusterVersion = stored == null ? 0 : Integer.parseInt(stored.strip());
+        if (storedClusterVersion > VersionRange.SUPPORTED.max()) {
+            throw new OperatorException(
+                    "setting 'data-dir' = '%s' holds data of cluster version %d, but this release supports only %s; install a later release",
+                    path, storedClusterVersion, VersionRange.SUPPORTED);
         }
     }
 

@@ -228,6 +228,7 @@ final class NodeServer implements AutoCloseable {
         }
         adoptLogId(response.logId());
         transport.requireVersion(response.clusterVersion());
+        directory.recordClusterVersion(response.clusterVersion());
         if (response.diskLimits() != null) {
             diskMonitor.adoptLimits(response.diskLimits());
         }

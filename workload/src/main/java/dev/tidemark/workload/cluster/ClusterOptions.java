@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a temporary cluster that a command creates for itself. */
@@ -36,6 +37,12 @@ public final class ClusterOptions {
 
     @Option(names = "--launcher", paramLabel = "FILE", description = "The tidemark script (default: ${DEFAULT-VALUE}).")
     public Path launcher = ClusterCommands.DEFAULT_LAUNCHER;
+
+    @Option(
+            names = "--next-launcher",
+            paramLabel = "FILE",
+            description = "That of the next release, for the fault rolling_upgrade.")
+    public @Nullable Path nextLauncher;
 
     /** Creates the data directory. One that has contents is refused, because the command destroys data in it. */
     public void createDataDirectory() throws IOException {

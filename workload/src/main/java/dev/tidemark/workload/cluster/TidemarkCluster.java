@@ -13,12 +13,19 @@ public final class TidemarkCluster implements AutoCloseable {
 
     private final ClusterOptions options;
     private final Map<String, String> environment;
+    private volatile Path launcher;
     private final ExitHook exitHook = new ExitHook(() -> runClusterCommand("stop"));
 
     /** Starts nothing yet. Every command, and so every node, gets the variables in {@code environment}. */
     public TidemarkCluster(ClusterOptions options, Map<String, String> environment) {
         this.options = options;
         this.environment = environment;
+        launcher = options.launcher;
+    }
+
+    /** Makes all later commands, and so the nodes that they start, use another release. */
+    public void setLauncher(Path newLauncher) {
+        launcher = newLauncher;
     }
 
     /** Returns the port on which the node with the one-based {@code nodeNumber} accepts other nodes. */
@@ -43,12 +50,16 @@ public final class TidemarkCluster implements AutoCloseable {
         return getCommands().runCommand(arguments);
     }
 
+    /** As {@link #runClusterCommand(String...)}, with the release of {@code otherLauncher}. */
+    public String runClusterCommand(Path otherLauncher, String... arguments) throws IOException {
+        return new ClusterCommands(otherLauncher, getDirectory(), environment).runCommand(arguments);
+    }
+
     /** Drains the node {@code nodeId} as a remote operator would, which leaves its process and its configuration. */
     public void drainWithoutRemoving(String nodeId) throws IOException {
         Path configFile = getDirectory().resolve("conf/node-1.properties");
         Subprocess.runCommand(
-                List.of(options.launcher.toString(), "cluster", "drain", "--config=" + configFile, nodeId),
-                environment);
+                List.of(launcher.toString(), "cluster", "drain", "--config=" + configFile, nodeId), environment);
     }
 
     /** Returns the current members. */
@@ -75,6 +86,6 @@ public final class TidemarkCluster implements AutoCloseable {
     }
 
     private ClusterCommands getCommands() {
-        return new ClusterCommands(options.launcher, getDirectory(), environment);
+        return new ClusterCommands(launcher, getDirectory(), environment);
     }
 }

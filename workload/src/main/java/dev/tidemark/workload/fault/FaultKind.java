@@ -16,6 +16,8 @@ public enum FaultKind {
     PAUSE,
     /** An orderly stop, then a restart. */
     RESTART,
+    /** One step of a {@link RollingUpgrade}. The run lasts until all steps are taken. */
+    ROLLING_UPGRADE,
     /** SIGKILL of the largest minority of the log replicas. */
     KILL_MINORITY,
     /** SIGKILL of every node. */
@@ -91,6 +93,7 @@ public enum FaultKind {
     static final Set<FaultKind> STOPPING_KINDS = Set.of(
             KILL,
             RESTART,
+            ROLLING_UPGRADE,
             KILL_MINORITY,
             KILL_ALL,
             ABSENT_REPLICA,

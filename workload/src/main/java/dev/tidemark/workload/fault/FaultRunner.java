@@ -69,7 +69,7 @@ public final class FaultRunner {
         List<FaultResult> results = new ArrayList<>();
         List<FaultKind> remainingKinds = new ArrayList<>();
         awaitRecovery(List.of());
-        while (!cluster.getKinds().isEmpty() && running.getAsBoolean()) {
+        while (!cluster.getKinds().isEmpty() && (running.getAsBoolean() || isUpgradePending())) {
             if (remainingKinds.isEmpty()) {
                 remainingKinds.addAll(cluster.getKinds());
                 Collections.shuffle(remainingKinds, random);
@@ -86,6 +86,12 @@ public final class FaultRunner {
             System.err.println(results.getLast());
         }
         return results;
+    }
+
+    private boolean isUpgradePending() {
+        return cluster.getKinds().contains(FaultKind.ROLLING_UPGRADE)
+                && !cluster.getUpgrade().isComplete()
+                && violations.getTotalCount() == 0;
     }
 
     private FaultResult runFault(FaultKind kind) throws IOException {
@@ -226,6 +232,7 @@ public final class FaultRunner {
         List<ReportedNode> candidates = shuffleNodes();
         return switch (kind) {
             case KILL_ALL, FULL_CLUSTER -> candidates;
+            case ROLLING_UPGRADE -> List.of(cluster.getUpgrade().selectNode(candidates));
             case PARTIAL_PARTITION -> candidates.subList(0, 2);
             case KILL_MINORITY -> {
                 candidates.removeIf(node -> !node.hasRole("log"));

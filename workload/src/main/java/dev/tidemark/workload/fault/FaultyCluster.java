@@ -47,6 +47,7 @@ public final class FaultyCluster implements AutoCloseable {
     private final SyscallFaults syscalls;
     private final ProxyNetwork network = new ProxyNetwork();
     private final TidemarkCluster cluster;
+    private final RollingUpgrade upgrade;
 
     /** Ends a fault. Nodes that are down are restarted afterward. */
     interface Repair {
@@ -74,12 +75,16 @@ public final class FaultyCluster implements AutoCloseable {
                 "zone faults need at least %s zones, but --zones is %s",
                 FaultKind.MIN_ZONE_COUNT,
                 options.zoneCount);
+        checkArgument(
+                kinds.contains(FaultKind.ROLLING_UPGRADE) == (options.nextLauncher != null),
+                "the fault rolling_upgrade and --next-launcher need each other");
         options.createDataDirectory();
         this.options = options;
         this.kinds = kinds;
         syscalls = new SyscallFaults(options.dataDirectory);
         cluster = new TidemarkCluster(
                 options, Collections.disjoint(kinds, FaultKind.SYSCALL_KINDS) ? Map.of() : syscalls.buildLibrary());
+        upgrade = new RollingUpgrade(cluster, Objects.requireNonNullElse(options.nextLauncher, options.launcher));
     }
 
     /** Starts the nodes and returns the cluster's URL. */
@@ -125,6 +130,10 @@ public final class FaultyCluster implements AutoCloseable {
 
     Set<FaultKind> getKinds() {
         return kinds;
+    }
+
+    RollingUpgrade getUpgrade() {
+        return upgrade;
     }
 
     List<ReportedNode> readNodes() throws IOException {
@@ -179,10 +188,12 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     void startStoppedNodes() throws IOException {
+        upgrade.startUpgradedNodes();
         cluster.runClusterCommand("start", "--no-wait");
     }
 
     void startNode(String nodeId) throws IOException {
+        upgrade.startIfUpgraded(nodeId);
         cluster.runClusterCommand("start", "--no-wait", "--node", nodeId);
     }
 
@@ -205,18 +216,7 @@ public final class FaultyCluster implements AutoCloseable {
                         targets,
                         () -> System.err.println("node " + node.id() + ": "
                                 + DiskFaults.corruptFiles(dataDirectory, random.nextBoolean(), random)));
-            case OLD_DISK -> {
-                Path copy = options.dataDirectory.resolve("old-disk");
-                killNodes(targets, () -> DiskFaults.copyDirectory(dataDirectory, copy))
-                        .repairFault();
-                startStoppedNodes();
-                Uninterruptibles.sleepUninterruptibly(OLD_DISK_AGE);
-                yield killNodes(
-                        readNodes().stream()
-                                .filter(current -> current.id().equals(node.id()))
-                                .toList(),
-                        () -> DiskFaults.replaceDirectory(dataDirectory, copy));
-            }
+            case OLD_DISK -> restoreOldDisk(node, dataDirectory);
             case PAUSE, LONG_PAUSE -> {
                 Subprocess.runCommand("kill", "-STOP", String.valueOf(node.requirePid()));
                 yield () -> Subprocess.runCommand("kill", "-CONT", String.valueOf(node.requirePid()));
@@ -238,6 +238,10 @@ public final class FaultyCluster implements AutoCloseable {
             }
             case RESTART -> {
                 cluster.runClusterCommand("stop", "--node", node.id());
+                yield () -> {};
+            }
+            case ROLLING_UPGRADE -> {
+                upgrade.takeStep(node);
                 yield () -> {};
             }
             case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LONG_PARTITION -> {
@@ -277,6 +281,19 @@ public final class FaultyCluster implements AutoCloseable {
             case OVERLAP, PLACEMENT_OVERLAP ->
                 throw new IllegalArgumentException("an overlap is injected as its single faults");
         };
+    }
+
+    private Repair restoreOldDisk(ReportedNode node, Path dataDirectory) throws IOException {
+        Path copy = options.dataDirectory.resolve("old-disk");
+        killNodes(List.of(node), () -> DiskFaults.copyDirectory(dataDirectory, copy))
+                .repairFault();
+        startStoppedNodes();
+        Uninterruptibles.sleepUninterruptibly(OLD_DISK_AGE);
+        return killNodes(
+                readNodes().stream()
+                        .filter(current -> current.id().equals(node.id()))
+                        .toList(),
+                () -> DiskFaults.replaceDirectory(dataDirectory, copy));
     }
 
     private static List<Link> selectLinks(

@@ -62,7 +62,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KINDS",
             description =
-                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, absent_replica, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, slow_node, failed_disk, failed_write, full_disk, full_cluster, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage, and with --zones kill_zone, long_zone_outage.")
+                    "With --data-dir: all (default), none, or a comma-separated list of kill, pause, restart, kill_minority, kill_all, absent_replica, empty_disk, old_disk, corrupt_disk, partition, one_way_partition, partial_partition, slow_disk, slow_node, failed_disk, failed_write, full_disk, full_cluster, clock_jump, membership, overlap, placement_overlap, long_pause, long_partition, long_log_outage, long_worker_outage, with --zones kill_zone, long_zone_outage, and with --next-launcher rolling_upgrade.")
     @Nullable
     String faultNames;
 
@@ -152,6 +152,9 @@ public final class RunHistoryCommand implements Callable<Integer> {
         Set<FaultKind> kinds = FaultKind.parseKinds(names);
         if (names.equals("all") && clusterOptions.zoneCount < FaultKind.MIN_ZONE_COUNT) {
             kinds.removeAll(FaultKind.ZONE_KINDS);
+        }
+        if (names.equals("all") && clusterOptions.nextLauncher == null) {
+            kinds.remove(FaultKind.ROLLING_UPGRADE);
         }
         HistoryOptions options = HistoryOptions.ofDefaultRetentions(features);
         boolean hasLongFaults = !Collections.disjoint(kinds, FaultKind.LONG_KINDS);
