@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.read;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.Collectors;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.Topology;
@@ -43,10 +47,13 @@ public final class ReplicaChooser {
 
     private volatile long slowLatencyNanos;
 
-    private volatile GatewayRank gatewayRank = new GatewayRank(-1, -1);
+    private volatile Location location = new Location(-1, IntSet.of(), -1);
 
-    /** {@code index} is this node's among the gateways, or -1 if it prefers no replica. */
-    private record GatewayRank(long topologyVersion, int index) {}
+    /**
+     * @param nearNodeIds the workers to prefer because they are in this node's zone
+     * @param gatewayIndex this node's index among the gateways, or -1 if that selects no replica
+     */
+    private record Location(long topologyVersion, IntSet nearNodeIds, int gatewayIndex) {}
 
     public ReplicaChooser(int localNodeId, Platform platform) {
         this.platform = platform;
@@ -56,7 +63,7 @@ public final class ReplicaChooser {
     /**
      * Returns the best of {@code replicas} that is not in {@code excludedNodeIds}, or -1. Calls with the same {@code
      * rotation} agree among partitions that have the same replicas, so that one request can cover them. A selective
-     * read prefers the local replica, and then this gateway's own choice among the replicas, if it has one.
+     * read prefers the local replica, then the one in this zone, and then this gateway's own choice, if it has one.
      */
     int chooseReplica(
             Topology topology,
@@ -131,30 +138,55 @@ public final class ReplicaChooser {
         if (replicas.contains(localNodeId)) {
             return localNodeId;
         }
-        GatewayRank rank = gatewayRank;
-        if (rank.topologyVersion() != topology.version()) {
-            rank = computeGatewayRank(topology);
-            gatewayRank = rank;
+        Location current = location;
+        if (current.topologyVersion() != topology.version()) {
+            current = computeLocation(topology);
+            location = current;
         }
-        if (rank.index() < 0 || replicas.isEmpty()) {
+        int nearCount = 0;
+        int nearNodeId = -1;
+        for (int nodeId : replicas) {
+            if (current.nearNodeIds().contains(nodeId)) {
+                nearCount++;
+                nearNodeId = nodeId;
+            }
+        }
+        if (nearCount == 1) {
+            return nearNodeId;
+        }
+        if (current.gatewayIndex() < 0 || replicas.isEmpty()) {
             return -1;
         }
         int[] nodeIds = Ints.toArray(replicas);
         Arrays.sort(nodeIds);
-        return nodeIds[rank.index() % nodeIds.length];
+        return nodeIds[current.gatewayIndex() % nodeIds.length];
     }
 
-    private GatewayRank computeGatewayRank(Topology topology) {
+    private Location computeLocation(Topology topology) {
         List<Topology.Node> gateways = topology.listNodes(Topology.Role.GATEWAY);
-        long hostCount = topology.countHosts(Topology.Role.GATEWAY);
-        return new GatewayRank(
+        List<Topology.Node> workers = topology.listNodes(Topology.Role.WORKER);
+        Set<String> gatewayZones = gateways.stream().map(Topology.Node::getZone).collect(Collectors.toSet());
+        IntSet nearNodeIds = new IntOpenHashSet();
+        // The workers of a zone without gateways would otherwise get no selective reads.
+        if (topology.nodes().get(localNodeId) instanceof Topology.Node local
+                && workers.stream().allMatch(worker -> gatewayZones.contains(worker.getZone()))) {
+            workers.stream()
+                    .filter(worker -> worker.getZone().equals(local.getZone()))
+                    .forEach(worker -> nearNodeIds.add(worker.id()));
+        }
+        return new Location(
                 topology.version(),
-                hostCount < MIN_GATEWAY_HOST_COUNT
+                nearNodeIds,
+                topology.countHosts(Topology.Role.GATEWAY) < MIN_GATEWAY_HOST_COUNT
                         ? -1
                         : Iterables.indexOf(gateways, node -> node.id() == localNodeId));
     }
 
+    boolean hasSuspects() {
+        return !nextProbeNanos.isEmpty();
+    }
+
     private boolean isSuspected(int nodeId) {
-        return nextProbeNanos.containsKey(nodeId);
+        return hasSuspects() && nextProbeNanos.containsKey(nodeId);
     }
 }

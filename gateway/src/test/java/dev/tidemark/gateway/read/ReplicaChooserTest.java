@@ -1,5 +1,8 @@
 package dev.tidemark.gateway.read;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
@@ -27,6 +30,19 @@ class ReplicaChooserTest {
                         .flatMap(nodeId -> collectChoices(nodeId, SEPARATE_HOSTS, Set.of()).stream()))
                 .containsExactlyInAnyOrder(7, 7, 8, 8, 9, 9);
         assertThat(collectChoices(8, SEPARATE_HOSTS, Set.of())).containsExactly(8);
+    }
+
+    @Test
+    void gatewaysUseTheReplicaOfTheirZoneIfEveryZoneHasGateways() {
+        Topology zones = createTopology(nodeId -> "zone" + nodeId % 3);
+        assertThat(collectChoices(1, zones, Set.of())).containsExactly(7);
+        assertThat(collectChoices(5, zones, Set.of())).containsExactly(8);
+        assertThat(collectChoices(5, zones, Set.of(8))).containsExactlyInAnyOrder(7, 9);
+
+        Map<Integer, Topology.Node> nodes = new HashMap<>(zones.nodes());
+        nodes.replaceAll((nodeId, node) -> nodeId % 3 == 1 ? node : node.withRoles(Set.of(Topology.Role.WORKER)));
+        Topology oneGatewayZone = new Topology(1, nodes, zones.replicas());
+        assertThat(collectChoices(1, oneGatewayZone, Set.of())).containsExactlyInAnyOrder(7, 8, 9);
     }
 
     @Test
