@@ -12,7 +12,10 @@ public final class Cancellation {
     /** Operators poll once per row, so this is the cost of passing a row through an operator. */
     private static final int STEPS_PER_POLL = 4;
 
-    private final Set<CompletableFuture<?>> waiters = ConcurrentHashMap.newKeySet(1);
+    /** Usually only one thread waits, and it need not update a set. */
+    private final AtomicReference<@Nullable CompletableFuture<?>> firstWaiter = new AtomicReference<>();
+
+    private final Set<CompletableFuture<?>> otherWaiters = ConcurrentHashMap.newKeySet(1);
     private final AtomicReference<@Nullable SqlError> reason = new AtomicReference<>();
     private final @Nullable WorkBudget budget;
 
@@ -27,11 +30,14 @@ public final class Cancellation {
 
     public void cancel(SqlError error) {
         reason.set(error);
-        for (CompletableFuture<?> waiter : waiters) {
-            // The statement can end during this loop, and a waiter from after the reset belongs to the next one.
-            if (reason.get() instanceof SqlError current) {
-                waiter.completeExceptionally(SqlException.createAbort(current));
-            }
+        abortWaiter(firstWaiter.get());
+        otherWaiters.forEach(this::abortWaiter);
+    }
+
+    /** The statement can end during {@link #cancel}, and a waiter from after the reset belongs to the next one. */
+    private void abortWaiter(@Nullable CompletableFuture<?> waiter) {
+        if (waiter != null && reason.get() instanceof SqlError current) {
+            waiter.completeExceptionally(SqlException.createAbort(current));
         }
     }
 
@@ -62,14 +68,21 @@ public final class Cancellation {
     /** Blocks until {@code future} completes or the statement is cancelled, and rethrows an unchecked failure. */
     public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
         CompletableFuture<T> waiter = future.copy();
-        waiters.add(waiter);
+        boolean isFirst = firstWaiter.compareAndSet(null, waiter);
+        if (!isFirst) {
+            otherWaiters.add(waiter);
+        }
         try {
             throwIfCancelled();
             return waiter.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         } finally {
-            waiters.remove(waiter);
+            if (isFirst) {
+                firstWaiter.set(null);
+            } else {
+                otherWaiters.remove(waiter);
+            }
         }
     }
 }

@@ -31,7 +31,7 @@ public final class SnapshotTracker implements AutoCloseable {
 
     private static final long WATCH_TIMEOUT_MILLIS = 500;
     /** Further refreshes wait for a response, and so share larger calls when the leader is busy. See journal/read-timestamps.md. */
-    private static final int MAX_CALLS_PER_LOOP = Integer.getInteger("x.calls", 2);
+    private static final int MAX_CALLS_PER_LOOP = 2;
 
     private final LeaderCaller leader;
     private final Platform platform;

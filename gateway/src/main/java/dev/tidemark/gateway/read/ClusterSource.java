@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -324,7 +325,7 @@ public final class ClusterSource implements DataSource {
                 primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
         Collection<Integer> partitions = keysByPartition != null
                 ? keysByPartition.keySet()
-                : IntStream.range(0, partitionCount).boxed().toList();
+                : ContiguousSet.closedOpen(0, partitionCount);
         if (isIncluded != null) {
             partitions = partitions.stream().filter(isIncluded::test).toList();
         }
@@ -386,6 +387,10 @@ public final class ClusterSource implements DataSource {
     }
 
     private static Map<Integer, List<Bytes>> groupByPartition(Set<Bytes> keys, int partitionCount) {
+        if (keys.size() == 1) {
+            Bytes key = keys.iterator().next();
+            return Map.of(Topology.getPartition(key, partitionCount), List.of(key));
+        }
         Map<Integer, List<Bytes>> keysByPartition = new HashMap<>();
         keys.forEach(key -> keysByPartition
                 .computeIfAbsent(Topology.getPartition(key, partitionCount), _ -> new ArrayList<>())

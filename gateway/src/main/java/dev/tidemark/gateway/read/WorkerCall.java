@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.read;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.tidemark.transport.loop.CarrierLoop;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
@@ -59,6 +63,9 @@ final class WorkerCall implements AutoCloseable {
     /** A smaller page is always accepted, so that no shortage fails the look-up of an outcome. */
     private static final long MIN_DISCARDED_BYTES = 16 << 10;
 
+    /** Consuming a larger page would delay the other sessions of the event loop. */
+    private static final long MAX_LOOP_PAGE_BYTES = 128 << 10;
+
     private static final long BULK_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long CANCELLATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -67,7 +74,7 @@ final class WorkerCall implements AutoCloseable {
     private final int rotation;
     private final Mailbox<Attempt> finishedAttempts = new Mailbox<>();
     /** The page that each unfinished partition is waiting for. */
-    private final Map<Integer, Page> pages = new HashMap<>();
+    private final Int2ObjectMap<Page> pages;
 
     /** The pages that are not requested yet. */
     private final Queue<PartitionCursor> queuedCursors = new ArrayDeque<>(0);
@@ -111,8 +118,13 @@ final class WorkerCall implements AutoCloseable {
         memory = context.memory().createChild();
         rotation = (int) context.platform().generateRandom();
         this.isBulk = isBulk;
-        partitions.forEach(partition -> pages.put(partition, new Page(new PartitionCursor(partition, Bytes.EMPTY))));
-        dispatchPages(List.copyOf(pages.values()));
+        pages = new Int2ObjectOpenHashMap<>(partitions.size());
+        List<Page> firstPages = new ArrayList<>(partitions.size());
+        for (int partition : partitions) {
+            firstPages.add(new Page(new PartitionCursor(partition, Bytes.EMPTY)));
+            pages.put(partition, firstPages.getLast());
+        }
+        dispatchPages(firstPages);
     }
 
     /** Blocks for the next response, and returns null after the last. The pages that follow it are already requested. */
@@ -129,8 +141,11 @@ final class WorkerCall implements AutoCloseable {
             } else if (attempt.isDiscarded) {
                 requeuePages(attempt);
             } else if (attempt.response instanceof WorkerProtocol.Rows rows
-                    && attempt.pages.stream().allMatch(this::isCurrent)) {
+                    && areCurrent(attempt.pages)) {
                 acceptRows(attempt, rows);
+                if (attempt.sizeBytes > MAX_LOOP_PAGE_BYTES) {
+                    CarrierLoop.leaveLoop();
+                }
                 return rows;
             } else {
                 memory.addBytes(-attempt.sizeBytes);
@@ -300,35 +315,45 @@ final class WorkerCall implements AutoCloseable {
 
     private void dispatchPages(List<Page> pendingPages) {
         long nowNanos = context.platform().getNanos();
-        Map<Integer, List<Page>> pagesByNode = new HashMap<>();
+        Topology topology = context.topology().get();
+        List<Attempt> attempts = new ArrayList<>(isBulk ? pendingPages.size() : 2);
         for (Page page : pendingPages) {
             int pageRotation = isBulk ? rotation + page.cursor.partition() : rotation;
             int nodeId = context.chooser()
-                    .chooseReplica(
-                            context.topology().get(),
-                            getReplicas(page),
-                            page.getExcludedNodeIds(),
-                            pageRotation,
-                            !isBulk);
+                    .chooseReplica(topology, getReplicas(topology, page), page.getExcludedNodeIds(), pageRotation, !isBulk);
             if (nodeId >= 0) {
                 page.recordSend(nodeId, nowNanos);
-                pagesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(page);
+                selectAttempt(attempts, nodeId, nowNanos).pages.add(page);
             }
         }
-        pagesByNode.forEach((nodeId, nodePages) -> Lists.partition(nodePages, isBulk ? 1 : nodePages.size())
-                .forEach(group -> {
-                    send(new Attempt(nodeId, group, nowNanos));
-                    probeSuspects(group.getFirst());
-                }));
+        for (Attempt attempt : attempts) {
+            send(attempt);
+            if (context.chooser().hasSuspects()) {
+                probeSuspects(attempt.pages.getFirst());
+            }
+        }
         hedgeNanos = nowNanos + getHedgeDelayNanos();
     }
 
+    /** Returns the one of {@code attempts} that the next page for {@code nodeId} joins, after adding it if necessary. */
+    private Attempt selectAttempt(List<Attempt> attempts, int nodeId, long nowNanos) {
+        for (int index = 0; !isBulk && index < attempts.size(); index++) {
+            if (attempts.get(index).nodeId == nodeId) {
+                return attempts.get(index);
+            }
+        }
+        attempts.add(new Attempt(nodeId, nowNanos));
+        return attempts.getLast();
+    }
+
     private void send(Attempt attempt) {
+        long hedgeDelayNanos = getHedgeDelayNanos();
         callWorker(attempt.nodeId, attempt.pages).whenComplete((response, failure) -> {
             attempt.response = response;
             attempt.failure = failure instanceof CompletionException ? failure.getCause() : failure;
             attempt.endNanos = context.platform().getNanos();
             if (response instanceof WorkerProtocol.Rows rows) {
+                context.chooser().recordAnswer(attempt.nodeId, attempt.endNanos - attempt.startNanos, hedgeDelayNanos);
                 admitPage(attempt, rows);
             }
             finishedAttempts.add(attempt);
@@ -337,30 +362,25 @@ final class WorkerCall implements AutoCloseable {
 
     /** Finds out whether suspected replicas have recovered. Nothing waits for their answers, which are discarded. */
     private void probeSuspects(Page page) {
+        long startNanos = context.platform().getNanos();
+        long hedgeDelayNanos = getHedgeDelayNanos();
         for (int nodeId : getReplicas(page)) {
             if (!page.pendingNodeIds.contains(nodeId) && context.chooser().claimProbe(nodeId)) {
-                callWorker(nodeId, List.of(page));
+                callWorker(nodeId, List.of(page)).thenAccept(response -> {
+                    if (response instanceof WorkerProtocol.Rows) {
+                        context.chooser().recordAnswer(nodeId, context.platform().getNanos() - startNanos, hedgeDelayNanos);
+                    }
+                });
             }
         }
     }
 
     private CompletableFuture<ReadResponse> callWorker(int nodeId, List<Page> requestedPages) {
-        NodeAddress address = Objects.requireNonNull(
-                        context.topology().get().nodes().get(nodeId))
-                .address();
-        long startNanos = context.platform().getNanos();
-        long hedgeDelayNanos = getHedgeDelayNanos();
-        return sender.send(
-                        address,
-                        requestedPages.stream().map(page -> page.cursor).toList(),
-                        isBulk)
-                .thenApply(response -> {
-                    if (response instanceof WorkerProtocol.Rows) {
-                        context.chooser()
-                                .recordAnswer(nodeId, context.platform().getNanos() - startNanos, hedgeDelayNanos);
-                    }
-                    return response;
-                });
+        List<PartitionCursor> cursors = new ArrayList<>(requestedPages.size());
+        for (Page page : requestedPages) {
+            cursors.add(page.cursor);
+        }
+        return sender.send(context.topology().get().getNode(nodeId).address(), cursors, isBulk);
     }
 
     /** Runs on a network thread. */
@@ -390,13 +410,26 @@ final class WorkerCall implements AutoCloseable {
     }
 
     private List<Integer> getReplicas(Page page) {
-        List<Integer> replicas = context.topology().get().replicas().get(page.cursor.partition());
+        return getReplicas(context.topology().get(), page);
+    }
+
+    private List<Integer> getReplicas(Topology topology, Page page) {
+        List<Integer> replicas = topology.replicas().get(page.cursor.partition());
         Integer index = context.replicaIndex();
         return index == null ? replicas : List.of(replicas.get(index % replicas.size()));
     }
 
     private long getHedgeDelayNanos() {
         return isBulk ? BULK_HEDGE_DELAY_NANOS : context.chooser().getHedgeDelayNanos();
+    }
+
+    private boolean areCurrent(List<Page> answeredPages) {
+        for (Page page : answeredPages) {
+            if (!isCurrent(page)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isCurrent(Page page) {
@@ -454,7 +487,7 @@ final class WorkerCall implements AutoCloseable {
     /** One RPC. Its result is published to the calling thread through {@link #finishedAttempts}. */
     private static final class Attempt {
         private final int nodeId;
-        private final List<Page> pages;
+        private final List<Page> pages = new ArrayList<>(1);
         private final long startNanos;
         private long endNanos;
         private long sizeBytes;
@@ -462,9 +495,8 @@ final class WorkerCall implements AutoCloseable {
         private @Nullable ReadResponse response;
         private @Nullable Throwable failure;
 
-        Attempt(int nodeId, List<Page> pages, long startNanos) {
+        Attempt(int nodeId, long startNanos) {
             this.nodeId = nodeId;
-            this.pages = pages;
             this.startNanos = startNanos;
         }
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.wire;
 
+import dev.tidemark.transport.loop.CarrierLoop;
+
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
@@ -14,6 +16,9 @@ public final class MessageReader {
     public static final int MAX_STARTUP_BYTES = 10_000;
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    /** Parsing and evaluating a larger message would delay the other sessions of the event loop. */
+    private static final int MAX_LOOP_MESSAGE_BYTES = 32 << 10;
+
     private static final ByteBuffer NO_INPUT = ByteBuffer.allocate(0);
 
     private final FrontendConnection connection;
@@ -108,6 +113,9 @@ public final class MessageReader {
         }
         lastMessageBytes = 1 + length;
         awaitBytes(lastMessageBytes, interruptCheck);
+        if (length > MAX_LOOP_MESSAGE_BYTES) {
+            CarrierLoop.leaveLoop();
+        }
         FrontendMessage message = decoder.decodeMessage(type, sliceBody(HEADER_BYTES, lastMessageBytes));
         handledMessageBytes = reservedBytes;
         reservedBytes = 0;

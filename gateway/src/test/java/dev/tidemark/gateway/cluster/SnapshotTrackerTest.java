@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Refreshes on several event loops, against a leader whose calls are served and answered in a seeded order. */
 class SnapshotTrackerTest {
     private static final int STEP_COUNT = 300;
+    private static final int DRAIN_STEP_COUNT = 30;
 
     private final CarrierLoopGroup group = new CarrierLoopGroup("test", 2, Sockets.createIoHandlerFactory());
     private final List<CarrierLoop> loops =
@@ -49,7 +50,7 @@ class SnapshotTrackerTest {
         Map<CompletableFuture<ClusterSnapshot>, Long> minTimestamps = new IdentityHashMap<>();
         int maxInFlightCount = 0;
         try (SnapshotTracker tracker = new SnapshotTracker(leader, Platform.SYSTEM)) {
-            for (int step = 0; step < STEP_COUNT || !leader.events.isEmpty(); step++) {
+            for (int step = 0; step < STEP_COUNT + DRAIN_STEP_COUNT; step++) {
                 ClusterSnapshot before = tracker.getSnapshot();
                 switch (step < STEP_COUNT ? random.nextInt(8) : -1) {
                     case 0 -> leader.commitEntry(random.nextInt(3) == 0, random.nextInt(3) == 0);

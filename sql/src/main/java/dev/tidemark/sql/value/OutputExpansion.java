@@ -25,9 +25,14 @@ public final class OutputExpansion {
 
     public OutputExpansion(List<SqlType> types) {
         this.types = types;
-        expandingColumns = IntStream.range(0, types.size())
-                .filter(index -> mayExpand(types.get(index)))
-                .toArray();
+        int[] columns = new int[types.size()];
+        int count = 0;
+        for (int index = 0; index < columns.length; index++) {
+            if (mayExpand(types.get(index))) {
+                columns[count++] = index;
+            }
+        }
+        expandingColumns = Arrays.copyOf(columns, count);
     }
 
     private static boolean mayExpand(SqlType type) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CarrierLoop extends ManualIoEventLoop {
     private static final ThreadLocal<@Nullable CarrierLoop> CURRENT = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable SliceScheduler> SCHEDULER = new ThreadLocal<>();
     private static final long WAIT_WITHOUT_TIMEOUT = 0;
 
     private final RunQueue runQueue;
@@ -39,6 +40,13 @@ public final class CarrierLoop extends ManualIoEventLoop {
     /** Returns the loop that runs the calling thread, or null. */
     public static @Nullable CarrierLoop findCurrent() {
         return CURRENT.get();
+    }
+
+    /** Announces a long computation. A thread from {@link #startThread} runs its next slices in the pool, and any other is not affected. */
+    public static void leaveLoop() {
+        if (SCHEDULER.get() instanceof SliceScheduler scheduler && scheduler.moveToPool()) {
+            Thread.yield();
+        }
     }
 
     /** As {@link LockSupport#parkNanos}, but on a loop the timeout wakes no timer thread. */
@@ -76,7 +84,11 @@ public final class CarrierLoop extends ManualIoEventLoop {
 
     /** Starts a virtual thread on this loop. */
     public void startThread(String name, Runnable task) {
-        VirtualThreads.createThread(new SliceScheduler(runQueue, longSlicePool), name, bindToLoop(task))
+        SliceScheduler scheduler = new SliceScheduler(runQueue, longSlicePool);
+        VirtualThreads.createThread(scheduler, name, bindToLoop(() -> {
+                    SCHEDULER.set(scheduler);
+                    task.run();
+                }))
                 .start();
     }
 

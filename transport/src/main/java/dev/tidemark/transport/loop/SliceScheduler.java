@@ -35,6 +35,13 @@ final class SliceScheduler implements Executor {
         }
     }
 
+    /** Sends the next slices to the pool, and returns whether the current one is on the loop. */
+    boolean moveToPool() {
+        boolean isOnLoop = remainingPooledCount == 0;
+        remainingPooledCount = POOLED_SLICE_COUNT;
+        return isOnLoop;
+    }
+
     private boolean tryExecuteInPool(Runnable slice) {
         try {
             pool.execute(slice);

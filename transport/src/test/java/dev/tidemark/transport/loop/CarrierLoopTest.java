@@ -1,5 +1,8 @@
 package dev.tidemark.transport.loop;
 
+import java.util.List;
+import java.util.ArrayList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.transport.Sockets;
@@ -78,6 +81,23 @@ class CarrierLoopTest {
         } finally {
             stopped.set(true);
         }
+    }
+
+    @Test
+    void threadThatLeavesTheLoopReturnsAfterShortSlices() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        List<Boolean> runsInPool = startThread(() -> {
+                    CarrierLoop.leaveLoop();
+                    List<Boolean> slices = new ArrayList<>();
+                    do {
+                        // Only the description of a virtual thread names its carrier.
+                        slices.add(Thread.currentThread().toString().contains("@long-slice"));
+                        Thread.yield();
+                    } while (slices.getLast());
+                    return slices;
+                })
+                .get();
+        assertThat(runsInPool).startsWith(true, true).endsWith(false);
     }
 
     @Test

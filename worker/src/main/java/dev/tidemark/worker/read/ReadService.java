@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import com.google.common.collect.Iterables;
+
 import com.google.common.base.Throwables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -252,7 +254,7 @@ public final class ReadService implements AutoCloseable {
             return;
         }
         boolean isFirstPage =
-                request.partitions().stream().allMatch(cursor -> cursor.token().getLength() == 0);
+                Iterables.all(request.partitions(), cursor -> cursor.token().getLength() == 0);
         int keyCount = ReadExecution.countKeys(request.spec().condition());
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
         boolean mayContinue;
