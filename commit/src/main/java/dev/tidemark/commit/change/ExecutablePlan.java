@@ -41,6 +41,7 @@ public final class ExecutablePlan {
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
+    private final @Nullable KeyQuery keyQuery;
     private final long heapBytes;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
@@ -67,6 +68,7 @@ public final class ExecutablePlan {
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
+        keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query ? KeyQuery.tryCompile(query) : null;
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
     }
 
@@ -155,6 +157,11 @@ public final class ExecutablePlan {
     /** Returns whether the statement reads only by primary key, and writes only those rows or the ones in its text. */
     public boolean isPointAccess() {
         return pointAccess;
+    }
+
+    /** Returns null unless the statement is a query that may need no dataflow. */
+    public @Nullable KeyQuery findKeyQuery() {
+        return keyQuery;
     }
 
     /** Returns false for a write without a RETURNING clause. */

@@ -33,6 +33,10 @@ public final class SnapshotTracker implements AutoCloseable {
     /** Further refreshes wait for a response, and so share larger calls when the leader is busy. See journal/read-timestamps.md. */
     private static final int MAX_CALLS_PER_LOOP = 2;
 
+    private static final int MAX_CALLS_PER_GATEWAY = 4;
+    /** The nodes divide these calls in flight among themselves, but each may have one. That bounds the leader's packets. */
+    private static final int MAX_CALLS_PER_CLUSTER = 48;
+
     private final LeaderCaller leader;
     private final Platform platform;
     private final WriteTracker writes = new WriteTracker();
@@ -40,12 +44,13 @@ public final class SnapshotTracker implements AutoCloseable {
             new View(new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL), -1));
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-tracker").daemon().factory());
-    private final SharedCall<ClusterSnapshot> gatewayRefresh = new SharedCall<>(this::callLeader, Runnable::run, 1);
+    private final SharedCall<ClusterSnapshot> gatewayRefresh;
     private final Map<CarrierLoop, SharedCall<ClusterSnapshot>> loopRefreshes = new ConcurrentHashMap<>();
 
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
         this.platform = platform;
+        gatewayRefresh = new SharedCall<>(this::callLeader, Runnable::run, this::getMaxGatewayCallCount, platform::getNanos);
     }
 
     /** Starts to refresh the view in the background. */
@@ -93,9 +98,14 @@ public final class SnapshotTracker implements AutoCloseable {
         SharedCall<ClusterSnapshot> refresh = loopRefreshes.get(loop);
         if (refresh == null) {
             refresh = loopRefreshes.computeIfAbsent(
-                    loop, _ -> new SharedCall<>(this::callLeader, loop::runAfterTurn, MAX_CALLS_PER_LOOP));
+                    loop, _ -> new SharedCall<>(this::callLeader, loop::runAfterTurn, () -> MAX_CALLS_PER_LOOP, platform::getNanos));
         }
         return refresh.joinNextCall();
+    }
+
+    private int getMaxGatewayCallCount() {
+        int nodeCount = Math.max(1, getSnapshot().topology().nodes().size());
+        return Math.clamp(MAX_CALLS_PER_CLUSTER / nodeCount, 1, MAX_CALLS_PER_GATEWAY);
     }
 
     private CompletableFuture<ClusterSnapshot> callLeader() {

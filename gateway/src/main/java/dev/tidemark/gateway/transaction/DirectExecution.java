@@ -1,5 +1,10 @@
 package dev.tidemark.gateway.transaction;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.commit.change.KeyQuery;
+import dev.tidemark.core.Update;
+import com.google.common.collect.Iterables;
+
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.Cancellation;
@@ -48,8 +53,11 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
         ClusterSnapshot known = state.getLatestSnapshot();
         Catalog knownCatalog = known.catalog();
         ExecutablePlan knownPlan = statement.planner().apply(knownCatalog);
-        if (knownPlan.readsTables() && knownPlan.isPointAccess()) {
-            startSpeculativeRead(knownPlan, statement, known);
+        ReadSpec keyRead = knownPlan.readsTables() ? findKeyRead(knownPlan, statement) : null;
+        if (keyRead != null && state.getOptions().asOfTimestamp() == null && state.getOptions().replicaIndex() == null) {
+            state.setCatalog(knownCatalog);
+            state.getSource().watchTables();
+            state.getSource().startSpeculativeRead(keyRead, known.timestamp());
         }
         Catalog catalog = knownPlan.readsTables() ? state.takeSnapshot().catalog() : knownCatalog;
         ExecutablePlan plan =
@@ -58,6 +66,12 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
             state.checkNames(statement, catalog);
         }
         state.setCatalog(catalog);
+        if (keyRead != null
+                && catalog == knownCatalog
+                && plan.findKeyQuery() instanceof KeyQuery query
+                && query.tryEvaluate(state.getSource(), keyRead, statement.context(), statement.selectReadTimestamp(getReadTimestamp())) instanceof List<Update> rows) {
+            return UpdateCursor.of(rows);
+        }
         Supplier<UpdateCursor> opener = () -> state.openCursor(plan, statement, state.getSource(), null);
         // A reader of one replica must see that replica's own rows.
         return !plan.readsTables() || state.getOptions().replicaIndex() != null
@@ -74,23 +88,16 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
                                 opener);
     }
 
-    /** Overlaps the query's first call to a worker with the call for its timestamp. */
-    private void startSpeculativeRead(ExecutablePlan plan, Statement statement, ClusterSnapshot known) {
-        TransactionOptions options = state.getOptions();
-        if (options.asOfTimestamp() != null || options.replicaIndex() != null || !plan.isDeterministic()) {
-            return;
+    /** Returns the first read of a query by primary key, or null. */
+    private static @Nullable ReadSpec findKeyRead(ExecutablePlan plan, Statement statement) {
+        if (!plan.isPointAccess() || !plan.isDeterministic()) {
+            return null;
         }
-        List<ReadSpec> reads;
         try {
-            reads = plan.getDataflow().getInitialReads(statement.context());
+            return Iterables.getFirst(plan.getDataflow().getInitialReads(statement.context()), null);
         } catch (SqlException _) {
             // The evaluation reports the error, if it reaches that read.
-            return;
-        }
-        if (!reads.isEmpty()) {
-            state.setCatalog(known.catalog());
-            state.getSource().watchTables();
-            state.getSource().startSpeculativeRead(reads.getFirst(), known.timestamp());
+            return null;
         }
     }
 

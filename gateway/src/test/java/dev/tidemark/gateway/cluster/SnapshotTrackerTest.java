@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.cluster;
 
+import com.google.common.reflect.Reflection;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -25,7 +27,10 @@ import org.junit.jupiter.api.Test;
 /** Refreshes on several event loops, against a leader whose calls are served and answered in a seeded order. */
 class SnapshotTrackerTest {
     private static final int STEP_COUNT = 300;
-    private static final int DRAIN_STEP_COUNT = 30;
+    private static final int DRAIN_STEP_COUNT = 40;
+
+    /** Calls overlap as far as their number permits, whatever the speed of the test. */
+    private static final Platform FROZEN_TIME = Reflection.newProxy(Platform.class, (_, _, _) -> 0L);
 
     private final CarrierLoopGroup group = new CarrierLoopGroup("test", 2, Sockets.createIoHandlerFactory());
     private final List<CarrierLoop> loops =
@@ -49,7 +54,7 @@ class SnapshotTrackerTest {
         ScriptedLeader leader = new ScriptedLeader();
         Map<CompletableFuture<ClusterSnapshot>, Long> minTimestamps = new IdentityHashMap<>();
         int maxInFlightCount = 0;
-        try (SnapshotTracker tracker = new SnapshotTracker(leader, Platform.SYSTEM)) {
+        try (SnapshotTracker tracker = new SnapshotTracker(leader, FROZEN_TIME)) {
             for (int step = 0; step < STEP_COUNT + DRAIN_STEP_COUNT; step++) {
                 ClusterSnapshot before = tracker.getSnapshot();
                 switch (step < STEP_COUNT ? random.nextInt(8) : -1) {
