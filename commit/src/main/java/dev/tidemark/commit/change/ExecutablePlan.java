@@ -68,7 +68,9 @@ public final class ExecutablePlan {
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
-        keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query ? KeyQuery.tryCompile(query) : null;
+        keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query
+                ? KeyQuery.tryCompile(query)
+                : null;
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
     }
 

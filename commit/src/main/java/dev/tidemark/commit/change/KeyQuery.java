@@ -1,20 +1,20 @@
 package dev.tidemark.commit.change;
 
-import java.util.List;
-import dev.tidemark.sql.function.ExpressionCompiler;
-import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.sql.plan.StatementPlan;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ExpressionCompiler;
+import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a query that returns columns of the row with one primary key, without a dataflow. Any thread may use it. */
 public final class KeyQuery {
@@ -51,8 +51,11 @@ public final class KeyQuery {
     }
 
     /** Returns the result at {@code timestamp}, or null if it needs a dataflow. {@code spec} is the initial read of that dataflow. */
-    public @Nullable List<Update> tryEvaluate(DataSource source, ReadSpec spec, StatementContext context, long timestamp) {
-        if (hasSeenLargeRow || !(spec.condition() instanceof KeyCondition.Equal equal) || equal.keys().size() != 1) {
+    public @Nullable List<Update> tryEvaluate(
+            DataSource source, ReadSpec spec, StatementContext context, long timestamp) {
+        if (hasSeenLargeRow
+                || !(spec.condition() instanceof KeyCondition.Equal equal)
+                || equal.keys().size() != 1) {
             return null;
         }
         List<Update> result = List.of();

@@ -33,9 +33,6 @@ final class RecordCodec implements Codec<Object> {
     private static final MethodHandle WRITE_COMPONENT =
             findStatic("writeComponent", void.class, Codec.class, ByteWriter.class, Object.class);
 
-    private static final MethodHandle READ_COMPONENT =
-            findStatic("readComponent", Object.class, Codec.class, long.class, Object.class, ByteReader.class, long.class);
-
     private final MethodHandle constructor;
     private final MethodHandle[] accessors;
     private final @Nullable Object[] defaults;
@@ -43,7 +40,6 @@ final class RecordCodec implements Codec<Object> {
     private final Supplier<List<Codec<Object>>> componentCodecs;
 
     private final Supplier<MethodHandle> encoder = Suppliers.memoize(this::composeEncoder);
-    private final Supplier<MethodHandle> decoder = Suppliers.memoize(this::composeDecoder);
 
     RecordCodec(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
@@ -55,7 +51,8 @@ final class RecordCodec implements Codec<Object> {
         try {
             MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
             constructor = lookup.findConstructor(type, MethodType.methodType(void.class, types))
-                    .asType(MethodType.genericMethodType(types.length));
+                    .asSpreader(Object[].class, types.length)
+                    .asType(MethodType.methodType(Object.class, Object[].class));
             for (int index = 0; index < components.length; index++) {
                 accessors[index] =
                         lookup.unreflect(components[index].getAccessor()).asType(MethodType.genericMethodType(1));
@@ -87,8 +84,15 @@ final class RecordCodec implements Codec<Object> {
     public Object read(ByteReader reader) {
         long mask = reader.readUnsigned();
         Preconditions.checkArgument(mask >>> defaults.length == 0, "component mask %s is from a newer format", mask);
+        List<Codec<Object>> codecs = componentCodecs.get();
+        @Nullable Object[] components = defaults.clone();
+        for (int index = 0; index < components.length; index++) {
+            if ((mask & (1L << index)) != 0) {
+                components[index] = codecs.get(index).read(reader);
+            }
+        }
         try {
-            return (Object) decoder.get().invokeExact(reader, mask);
+            return (Object) constructor.invokeExact(components);
         } catch (Throwable e) {
             throw propagateFailure(e);
         }
@@ -111,24 +115,6 @@ final class RecordCodec implements Codec<Object> {
                     components, MethodHandles.filterArguments(writeComponent, 1, accessors[index]));
         }
         return MethodHandles.foldArguments(components, MethodHandles.filterArguments(WRITE_MASK, 1, mask));
-    }
-
-    /** Returns a handle of type {@code (ByteReader, long mask)Object}, for the same reason. */
-    private MethodHandle composeDecoder() {
-        MethodHandle handle = MethodHandles.dropArguments(constructor, defaults.length, ByteReader.class, long.class);
-        // The outermost handle runs first, and reads the first component.
-        for (int index = defaults.length - 1; index >= 0; index--) {
-            handle = MethodHandles.foldArguments(
-                    handle,
-                    index,
-                    MethodHandles.insertArguments(READ_COMPONENT, 0, componentCodecs.get().get(index), 1L << index, defaults[index]));
-        }
-        return handle;
-    }
-
-    static @Nullable Object readComponent(
-            Codec<Object> codec, long bit, @Nullable Object defaultValue, ByteReader reader, long mask) {
-        return (mask & bit) == 0 ? defaultValue : codec.read(reader);
     }
 
     static @Nullable Object omitDefault(@Nullable Object defaultValue, @Nullable Object component) {

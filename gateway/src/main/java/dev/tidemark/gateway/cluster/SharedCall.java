@@ -1,11 +1,10 @@
 package dev.tidemark.gateway.cluster;
 
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
-
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -50,7 +50,8 @@ public final class SnapshotTracker implements AutoCloseable {
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
         this.platform = platform;
-        gatewayRefresh = new SharedCall<>(this::callLeader, Runnable::run, this::getMaxGatewayCallCount, platform::getNanos);
+        gatewayRefresh =
+                new SharedCall<>(this::callLeader, Runnable::run, this::getMaxGatewayCallCount, platform::getNanos);
     }
 
     /** Starts to refresh the view in the background. */
@@ -98,7 +99,9 @@ public final class SnapshotTracker implements AutoCloseable {
         SharedCall<ClusterSnapshot> refresh = loopRefreshes.get(loop);
         if (refresh == null) {
             refresh = loopRefreshes.computeIfAbsent(
-                    loop, _ -> new SharedCall<>(this::callLeader, loop::runAfterTurn, () -> MAX_CALLS_PER_LOOP, platform::getNanos));
+                    loop,
+                    _ -> new SharedCall<>(
+                            this::callLeader, loop::runAfterTurn, () -> MAX_CALLS_PER_LOOP, platform::getNanos));
         }
         return refresh.joinNextCall();
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
@@ -30,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -323,9 +323,8 @@ public final class ClusterSource implements DataSource {
         Set<Bytes> primaryKeys = findPrimaryKeys(spec, table);
         Map<Integer, List<Bytes>> keysByPartition =
                 primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
-        Collection<Integer> partitions = keysByPartition != null
-                ? keysByPartition.keySet()
-                : ContiguousSet.closedOpen(0, partitionCount);
+        Collection<Integer> partitions =
+                keysByPartition != null ? keysByPartition.keySet() : ContiguousSet.closedOpen(0, partitionCount);
         if (isIncluded != null) {
             partitions = partitions.stream().filter(isIncluded::test).toList();
         }

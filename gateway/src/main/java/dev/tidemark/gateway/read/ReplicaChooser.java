@@ -1,14 +1,12 @@
 package dev.tidemark.gateway.read;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.stream.Collectors;
-
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.gateway.cluster.Platform;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Chooses replicas by what recent calls showed, and says when a call is slow enough to hedge. Any thread may call any method. */
 public final class ReplicaChooser {

@@ -1,10 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import dev.tidemark.transport.loop.CarrierLoop;
-
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.disk.HistoryUsage;
@@ -23,14 +18,15 @@ import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.RetryPolicy;
 import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.loop.CarrierLoop;
 import dev.tidemark.transport.loop.Mailbox;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -140,8 +136,7 @@ final class WorkerCall implements AutoCloseable {
                 hedgeSlowPages();
             } else if (attempt.isDiscarded) {
                 requeuePages(attempt);
-            } else if (attempt.response instanceof WorkerProtocol.Rows rows
-                    && areCurrent(attempt.pages)) {
+            } else if (attempt.response instanceof WorkerProtocol.Rows rows && areCurrent(attempt.pages)) {
                 acceptRows(attempt, rows);
                 if (attempt.sizeBytes > MAX_LOOP_PAGE_BYTES) {
                     CarrierLoop.leaveLoop();
@@ -320,7 +315,8 @@ final class WorkerCall implements AutoCloseable {
         for (Page page : pendingPages) {
             int pageRotation = isBulk ? rotation + page.cursor.partition() : rotation;
             int nodeId = context.chooser()
-                    .chooseReplica(topology, getReplicas(topology, page), page.getExcludedNodeIds(), pageRotation, !isBulk);
+                    .chooseReplica(
+                            topology, getReplicas(topology, page), page.getExcludedNodeIds(), pageRotation, !isBulk);
             if (nodeId >= 0) {
                 page.recordSend(nodeId, nowNanos);
                 selectAttempt(attempts, nodeId, nowNanos).pages.add(page);
@@ -368,7 +364,8 @@ final class WorkerCall implements AutoCloseable {
             if (!page.pendingNodeIds.contains(nodeId) && context.chooser().claimProbe(nodeId)) {
                 callWorker(nodeId, List.of(page)).thenAccept(response -> {
                     if (response instanceof WorkerProtocol.Rows) {
-                        context.chooser().recordAnswer(nodeId, context.platform().getNanos() - startNanos, hedgeDelayNanos);
+                        context.chooser()
+                                .recordAnswer(nodeId, context.platform().getNanos() - startNanos, hedgeDelayNanos);
                     }
                 });
             }

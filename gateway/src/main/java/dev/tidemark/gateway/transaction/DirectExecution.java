@@ -1,14 +1,12 @@
 package dev.tidemark.gateway.transaction;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.commit.change.KeyQuery;
-import dev.tidemark.core.Update;
 import com.google.common.collect.Iterables;
-
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.KeyQuery;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -22,6 +20,7 @@ import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One query, or one commit of statements that have not been answered. Neither has a result to validate, so it needs no {@link Transaction}. */
 public record DirectExecution(TransactionState state) implements ClusterExecution {
@@ -54,7 +53,9 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
         Catalog knownCatalog = known.catalog();
         ExecutablePlan knownPlan = statement.planner().apply(knownCatalog);
         ReadSpec keyRead = knownPlan.readsTables() ? findKeyRead(knownPlan, statement) : null;
-        if (keyRead != null && state.getOptions().asOfTimestamp() == null && state.getOptions().replicaIndex() == null) {
+        if (keyRead != null
+                && state.getOptions().asOfTimestamp() == null
+                && state.getOptions().replicaIndex() == null) {
             state.setCatalog(knownCatalog);
             state.getSource().watchTables();
             state.getSource().startSpeculativeRead(keyRead, known.timestamp());
@@ -69,7 +70,12 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
         if (keyRead != null
                 && catalog == knownCatalog
                 && plan.findKeyQuery() instanceof KeyQuery query
-                && query.tryEvaluate(state.getSource(), keyRead, statement.context(), statement.selectReadTimestamp(getReadTimestamp())) instanceof List<Update> rows) {
+                && query.tryEvaluate(
+                                state.getSource(),
+                                keyRead,
+                                statement.context(),
+                                statement.selectReadTimestamp(getReadTimestamp()))
+                        instanceof List<Update> rows) {
             return UpdateCursor.of(rows);
         }
         Supplier<UpdateCursor> opener = () -> state.openCursor(plan, statement, state.getSource(), null);

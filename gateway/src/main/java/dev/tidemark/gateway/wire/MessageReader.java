@@ -1,12 +1,11 @@
 package dev.tidemark.gateway.wire;
 
-import dev.tidemark.transport.loop.CarrierLoop;
-
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
+import dev.tidemark.transport.loop.CarrierLoop;
 import io.netty.handler.ssl.SslContext;
 import java.nio.ByteBuffer;
 

@@ -1,10 +1,11 @@
 package dev.tidemark.gateway.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SharedCallTest {
     private final List<CompletableFuture<Integer>> calls = new ArrayList<>();

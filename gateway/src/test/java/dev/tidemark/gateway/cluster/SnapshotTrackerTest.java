@@ -1,10 +1,9 @@
 package dev.tidemark.gateway.cluster;
 
-import com.google.common.reflect.Reflection;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
+import com.google.common.reflect.Reflection;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.SequencerProtocol;

@@ -1,15 +1,14 @@
 package dev.tidemark.gateway.read;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.transport.NodeAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,23 +1,32 @@
 package dev.tidemark.gateway.transaction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.statement.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import dev.tidemark.core.Cancellation;
-import java.util.HashSet;
 import java.util.SplittableRandom;
-import dev.tidemark.gateway.statement.Statement;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.commit.change.RequestLimits;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs queries by primary key without a dataflow, and with one in a transaction. Any call to the cluster can fail. */
 class KeyQueryTest {
     private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, (_, _) -> List.of());
     private static final List<String> OUTPUTS = List.of("*", "note", "amount, id, amount", "added", "", "amount + 1");
-    private static final List<String> KEYS = List.of("= 1", "= 2", "= 3", "= 4", "= 9", "= NULL", "= 1.5", "IN (1, 2)", "IN (2, NULL)");
+    private static final List<String> KEYS =
+            List.of("= 1", "= 2", "= 3", "= 4", "= 9", "= NULL", "= 1.5", "IN (1, 2)", "IN (2, NULL)");
     private static final List<String> SUFFIXES = List.of(
-            "", "", "AND amount > 0", "AND 10 / amount = 2", "AND note IS NULL", "ORDER BY amount", "LIMIT 0", "AND added = 7");
+            "",
+            "",
+            "AND amount > 0",
+            "AND 10 / amount = 2",
+            "AND note IS NULL",
+            "ORDER BY amount",
+            "LIMIT 0",
+            "AND added = 7");
 
     @Test
     void returnsTheRowsAndErrorsOfTheDataflow() {
@@ -32,12 +41,18 @@ class KeyQueryTest {
             int keyQueryCount = 0;
             for (int index = 0; index < 600; index++) {
                 String sql = "SELECT %s FROM items WHERE id %s %s"
-                        .formatted(pickElement(random, OUTPUTS), pickElement(random, KEYS), pickElement(random, SUFFIXES));
+                        .formatted(
+                                pickElement(random, OUTPUTS), pickElement(random, KEYS), pickElement(random, SUFFIXES));
                 Statement query = session.createStatement(sql);
                 assertThat(runQuery(new DirectExecution(new TransactionState(session.services, OPTIONS)), query))
                         .as(sql)
                         .isEqualTo(runQuery(session.beginTransaction(), query));
-                keyQueryCount += query.planner().apply(session.cluster.getState().catalog()).findKeyQuery() == null ? 0 : 1;
+                keyQueryCount += query.planner()
+                                        .apply(session.cluster.getState().catalog())
+                                        .findKeyQuery()
+                                == null
+                        ? 0
+                        : 1;
             }
             assertThat(keyQueryCount).isGreaterThan(200);
         });

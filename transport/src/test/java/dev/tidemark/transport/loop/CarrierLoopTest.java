@@ -1,13 +1,12 @@
 package dev.tidemark.transport.loop;
 
-import java.util.List;
-import java.util.ArrayList;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.transport.Sockets;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

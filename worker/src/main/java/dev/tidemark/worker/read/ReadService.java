@@ -1,8 +1,7 @@
 package dev.tidemark.worker.read;
 
-import com.google.common.collect.Iterables;
-
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.FailStop;
