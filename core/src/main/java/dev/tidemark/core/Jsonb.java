@@ -1,5 +1,6 @@
 package dev.tidemark.core;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ public final class Jsonb {
 
     private final String text;
     private volatile @Nullable Bytes sortKey;
+    private volatile int @Nullable [] memberOffsets;
 
     /** {@code text} must be canonical: valid JSON whose object keys are unique and sorted. */
     public Jsonb(String text) {
@@ -28,6 +30,59 @@ public final class Jsonb {
             sortKey = result;
         }
         return result;
+    }
+
+    public boolean isObject() {
+        return text.startsWith("{");
+    }
+
+    /**
+     * Returns the member of an object whose key is {@code quotedKey} in canonical text, or null. The first call locates all
+     * members, so further ones read no other member's value.
+     */
+    public @Nullable Jsonb findMember(String quotedKey) {
+        int[] offsets = memberOffsets;
+        if (offsets == null) {
+            offsets = locateMembers();
+            memberOffsets = offsets;
+        }
+        for (int index = 0; index + 1 < offsets.length; index++) {
+            int keyOffset = offsets[index] + (text.charAt(offsets[index] + 1) == ' ' ? 2 : 1);
+            if (text.startsWith(quotedKey, keyOffset)) {
+                return new Jsonb(text.substring(
+                                text.indexOf(':', keyOffset + quotedKey.length()) + 1, offsets[index + 1])
+                        .strip());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the offsets of the braces of the outermost object, and of the commas between its members. */
+    private int[] locateMembers() {
+        IntStream.Builder offsets = IntStream.builder().add(0);
+        int depth = 0;
+        for (int offset = 1; offset < text.length() - 1; offset++) {
+            switch (text.charAt(offset)) {
+                case '{', '[' -> depth++;
+                case '}', ']' -> depth--;
+                case '"' -> offset = findClosingQuote(offset);
+                case ',' -> {
+                    if (depth == 0) {
+                        offsets.add(offset);
+                    }
+                }
+                default -> {}
+            }
+        }
+        return offsets.add(text.length() - 1).build().toArray();
+    }
+
+    private int findClosingQuote(int openingOffset) {
+        int offset = openingOffset + 1;
+        while (text.charAt(offset) != '"') {
+            offset += text.charAt(offset) == '\\' ? 2 : 1;
+        }
+        return offset;
     }
 
     @Override

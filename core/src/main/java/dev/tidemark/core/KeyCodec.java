@@ -57,6 +57,12 @@ public final class KeyCodec {
         }
     }
 
+    public static Bytes concatenate(Bytes prefix, Bytes suffix) {
+        byte[] key = Arrays.copyOf(prefix.getArray(), prefix.getLength() + suffix.getLength());
+        System.arraycopy(suffix.getArray(), 0, key, prefix.getLength(), suffix.getLength());
+        return Bytes.wrap(key);
+    }
+
     /** Returns an exclusive upper bound of the keys whose leading columns encode to {@code prefix}. */
     public static Bytes getPrefixEnd(Bytes prefix) {
         return prefix.append(ABOVE_ALL_VALUES);

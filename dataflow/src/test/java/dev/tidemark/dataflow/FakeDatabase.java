@@ -2,6 +2,7 @@ package dev.tidemark.dataflow;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Accumulator;
@@ -131,6 +132,18 @@ public class FakeDatabase implements Environment, DataSource {
     @Override
     public synchronized UpdateCursor read(ReadSpec spec, long timestamp) {
         reads.add(spec);
+        if (spec.reduction() instanceof ReadSpec.CopyEnd end) {
+            // A hint may be any rows of the copy.
+            return end.copyId() == spec.tableId()
+                    ? UpdateCursor.of(selectRows(spec, timestamp)
+                            .filter(_ -> random.nextBoolean())
+                            .map(row -> new Update(row, 1))
+                            .toList())
+                    : readStoredAccumulation(
+                            spec.tableId(),
+                            new ReadSpec.StoredAccumulation(end.copyId(), KeyCondition.ALL, null),
+                            timestamp);
+        }
         if (spec.reduction() instanceof ReadSpec.Accumulate reduction
                 && reduction.stored() != null
                 && random.nextInt(4) > 0) {
@@ -140,7 +153,13 @@ public class FakeDatabase implements Environment, DataSource {
         if (spec.reduction() instanceof ReadSpec.Columns columns) {
             rows = rows.map(columns::projectRow);
         }
-        if (spec.reduction() instanceof ReadSpec.TopRows top) {
+        if (spec.reduction() instanceof ReadSpec.TopRows top
+                && !top.groupColumns().isEmpty()) {
+            Map<Bytes, Long> rowCounts = new HashMap<>();
+            rows = rows.sorted(new RowOrder(top.order()))
+                    .filter(row -> rowCounts.merge(KeyCodec.encodeColumns(row, top.groupColumns()), 1L, Long::sum)
+                            <= top.limit());
+        } else if (spec.reduction() instanceof ReadSpec.TopRows top) {
             rows = top.projection() == null
                     ? rows.sorted(new RowOrder(top.order())).limit(top.limit() + random.nextInt(3))
                     : rankProjections(rows, top, spec);

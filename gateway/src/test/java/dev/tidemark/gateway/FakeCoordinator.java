@@ -1,6 +1,7 @@
 package dev.tidemark.gateway;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.QueryEnvironment;
@@ -22,6 +23,7 @@ import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.sort.ResultOrdering;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.coordinator.Coordinator;
@@ -39,6 +41,7 @@ import dev.tidemark.gateway.transaction.WriteOptions;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -386,4 +389,12 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
             openCount.decrementAndGet();
         }
     }
+
+    @Override
+    public Map<ReadSpec, Long> estimateRows(Collection<ReadSpec> reads, Cancellation cancellation) {
+        return Maps.toMap(reads, _ -> 1L);
+    }
+
+    @Override
+    public void discardEstimates() {}
 }

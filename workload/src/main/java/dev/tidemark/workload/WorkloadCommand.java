@@ -10,6 +10,7 @@ import dev.tidemark.workload.freight.InitFreightCommand;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.history.RunHistoryCommand;
 import dev.tidemark.workload.large.RunLargeCommand;
+import dev.tidemark.workload.statements.RunStatementsCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -43,6 +44,7 @@ public final class WorkloadCommand {
             subcommands = {
                 CapacityCommand.class,
                 RunDispatchCommand.class,
+                RunStatementsCommand.class,
                 RunFreightCommand.class,
                 RunHistoryCommand.class,
                 RunLargeCommand.class,

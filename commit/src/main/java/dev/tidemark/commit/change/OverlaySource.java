@@ -171,15 +171,7 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
 
     private static ReadSpec extendLimit(ReadSpec spec, int rowCount) {
         return spec.reduction() instanceof ReadSpec.TopRows top
-                ? new ReadSpec(
-                        spec.tableId(),
-                        spec.condition(),
-                        spec.filter(),
-                        new ReadSpec.TopRows(
-                                top.order(),
-                                LongMath.saturatedAdd(top.limit(), rowCount),
-                                top.isHint(),
-                                top.projection()))
+                ? spec.withReduction(top.withLimit(LongMath.saturatedAdd(top.limit(), rowCount)))
                 : spec;
     }
 

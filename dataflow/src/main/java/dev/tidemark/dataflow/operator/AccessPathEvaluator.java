@@ -131,6 +131,9 @@ final class AccessPathEvaluator {
         if (text == null || startsWithNull(lowerRow) || startsWithNull(upperRow)) {
             return new KeyCondition.Range(range.columns(), Bytes.EMPTY, Bytes.EMPTY);
         }
+        if (range.isUnbounded()) {
+            return new KeyCondition.Range(range.columns(), prefix, KeyCodec.getPrefixEnd(prefix));
+        }
         if (range.lower() == null && range.upper() == null && text.isEmpty()) {
             return operands.length == 0
                     ? KeyCondition.ALL

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a superset of the first rows of each group of a scan, where an index orders the rows by group and sort column.
  *
- * <p>Small groups are read whole, many in one request. Large groups are read one by one, like a {@link TopRowsNode}. The
- * first load decides which.
+ * <p>A query leaves that to the replicas. A dataflow that advances reads small groups whole, many in one request, and large
+ * groups one by one, like a {@link TopRowsNode}. The first load decides which.
  *
  * @param groupColumns the table's columns that define the groups
  */
@@ -54,12 +54,31 @@ record GroupedTopRowsNode(TopRowsNode topRows, List<Integer> groupColumns) imple
             KeyCondition condition = keys == null
                     ? access.evaluateAccessPath(execution.getContext())
                     : access.createLookup(keys, execution.getContext());
+            if (limit <= TopRowsNode.MAX_LIMIT && readsGroupsOnReplicas(condition)) {
+                ReadSpec.TopRows firstRows = new ReadSpec.TopRows(topRows.order(), limit, false, null, groupColumns);
+                return AccessPathEvaluator.isEmpty(condition)
+                        ? Cursors.EMPTY
+                        : execution
+                                .getSource()
+                                .read(
+                                        access.createFilteredSpec(condition, execution.getContext())
+                                                .withReduction(firstRows),
+                                        timestamp);
+            }
             if (limit > TopRowsNode.MAX_LIMIT
                     || !(condition instanceof KeyCondition.Equal equal
                             && equal.columns().containsAll(groupColumns))) {
                 return loadWholeGroups(keys, timestamp);
             }
             return Cursors.defer(Cursors.EMPTY, () -> loadGroups(keys, equal, timestamp));
+        }
+
+        /** A gateway caches the first rows of single groups, and a transaction depends on less if it reads them one by one. */
+        private boolean readsGroupsOnReplicas(KeyCondition condition) {
+            return condition instanceof KeyCondition.Equal equal
+                            && equal.columns().containsAll(groupColumns)
+                    ? execution.readsCommittedSnapshot() && equal.keys().size() > MAX_UNPROBED_GROUP_COUNT
+                    : !execution.isLive();
         }
 
         private UpdateCursor loadGroups(@Nullable List<Row> keys, KeyCondition.Equal condition, long timestamp) {

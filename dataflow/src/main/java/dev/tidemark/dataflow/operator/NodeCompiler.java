@@ -66,7 +66,12 @@ final class NodeCompiler {
                         new TableAccess(ordered.scan().read()),
                         ordered.scan().order(),
                         RowWindow.compile(ordered.topK()),
-                        compileSteps(ordered.steps()));
+                        compileSteps(ordered.steps()),
+                        ordered.scan().aggregate() == null
+                                ? null
+                                : createAccumulation(
+                                        ordered.scan().read(), ordered.scan().aggregate()));
+            case PhysicalPlan.LateralTopRows lateral -> new LateralTopRowsNode(compile(lateral.left()), lateral);
             case PhysicalPlan.OrderedScan _ ->
                 throw new IllegalArgumentException("an OrderedScan must be below an OrderedSteps");
             case PhysicalPlan.ViewRead read ->
@@ -76,6 +81,8 @@ final class NodeCompiler {
                                 read.scan(),
                                 catalog.getFragment(read.scan().fragmentId()))
                         .compile(read);
+            case PhysicalPlan.ViewPage page ->
+                new ViewPageNode(page, RowWindow.compile(page.topK()), compile(page.allRows()), catalog, this::compile);
             case PhysicalPlan.Union union ->
                 new UnionNode(union.inputs().stream().map(this::compile).toList());
             case PhysicalPlan.Ordinal ordinal -> compileOrdinal(ordinal);
@@ -153,9 +160,16 @@ final class NodeCompiler {
 
     /** Compiles {@code plan} as a function of the node that stands for its {@link PhysicalPlan.OrderedScan}. */
     private UnaryOperator<Node> compileSteps(PhysicalPlan plan) {
-        if (!(plan instanceof PhysicalPlan.Step step)) {
-            return scan -> addFilter(((PhysicalPlan.OrderedScan) plan).read(), scan);
+        if (plan instanceof PhysicalPlan.OrderedScan scan) {
+            return rows -> scan.aggregate() == null ? addFilter(scan.read(), rows) : reduceRows(rows, scan.aggregate());
         }
+        if (plan instanceof PhysicalPlan.Aggregate aggregate) {
+            UnaryOperator<Node> input = compileSteps(aggregate.input());
+            List<Expression> columns = listAdditiveColumns(AggregateLayout.of(aggregate.plan()));
+            int inputWidth = aggregate.plan().input().types().size();
+            return scan -> reduceRows(new ProjectNode(input.apply(scan), columns, inputWidth), aggregate.plan());
+        }
+        PhysicalPlan.Step step = (PhysicalPlan.Step) plan;
         UnaryOperator<Node> below = compileSteps(step.input());
         UnaryOperator<Node> operator = compileStep(step);
         return scan -> operator.apply(below.apply(scan));
@@ -184,7 +198,7 @@ final class NodeCompiler {
 
     private static Node compileTopRows(PhysicalPlan.TopRowsScan scan) {
         TopRowsNode topRows =
-                new TopRowsNode(new TableAccess(scan.read()), scan.order(), RowWindow.compile(scan.topK()), null);
+                new TopRowsNode(new TableAccess(scan.read()), scan.order(), RowWindow.compile(scan.topK()));
         List<Integer> groupColumns = scan.topK().groupColumns();
         return addFilter(scan.read(), groupColumns.isEmpty() ? topRows : new GroupedTopRowsNode(topRows, groupColumns));
     }
@@ -224,9 +238,7 @@ final class NodeCompiler {
 
     private Node compileAggregate(PhysicalPlan.Aggregate aggregate) {
         AggregateLayout layout = AggregateLayout.of(aggregate.plan());
-        List<Expression> columns = new ArrayList<>(layout.keys());
-        columns.add(new Expression.Constant(1L, SqlType.INT8));
-        columns.addAll(layout.sums());
+        List<Expression> columns = listAdditiveColumns(layout);
         Node rows = new ProjectNode(
                 compileForConsumers(aggregate.input(), columns),
                 columns,
@@ -236,6 +248,23 @@ final class NodeCompiler {
             case QUERIES -> ParallelJoinNode.create(rows, layout, false);
             case QUERIES_AND_WRITES -> ParallelJoinNode.create(rows, layout, true);
         };
+        return reduceRows(additiveRows, aggregate.plan());
+    }
+
+    private static List<Expression> listAdditiveColumns(AggregateLayout layout) {
+        List<Expression> columns = new ArrayList<>(layout.keys());
+        columns.add(new Expression.Constant(1L, SqlType.INT8));
+        columns.addAll(layout.sums());
+        return columns;
+    }
+
+    private static Accumulation createAccumulation(TableRead read, Plan.Aggregate aggregate) {
+        AggregateLayout layout = AggregateLayout.of(aggregate);
+        return new Accumulation(read.filter(), layout.keys(), layout.sums(), layout.countExtremeOnlyKeys());
+    }
+
+    private static Node reduceRows(Node additiveRows, Plan.Aggregate aggregate) {
+        AggregateLayout layout = AggregateLayout.of(aggregate);
         return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
     }
 
@@ -245,6 +274,6 @@ final class NodeCompiler {
                 new TableAccess(aggregate.read()),
                 new Accumulation(aggregate.read().filter(), layout.keys(), layout.sums()),
                 layout.countExtremeOnlyKeys());
-        return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
+        return reduceRows(additiveRows, aggregate.plan());
     }
 }

@@ -11,6 +11,9 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.physical.TableRead;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +29,8 @@ record OrderInterval(
         List<SortKey> order,
         @Nullable Row after,
         @Nullable Row last) {
+    private static final int MAX_BOUND_COLUMN_COUNT = 4;
+
     /** Returns the read of those rows of {@code selection} that lie in this interval. */
     ReadSpec restrictRead(ReadSpec selection) {
         List<Expression> conjuncts = new ArrayList<>();
@@ -38,12 +43,48 @@ record OrderInterval(
         if (conjuncts.isEmpty()) {
             return selection;
         }
-        conjuncts.addAll(Expressions.splitConjuncts(selection.filter()));
+        KeyCondition condition = last == null ? selection.condition() : narrowCondition(selection, last);
+        if (last != null
+                && (TableRead.countUniformKeys(order) < order.size() || condition.equals(selection.condition()))) {
+            // The condition also spans rows after the interval, which replicas skip by this predicate.
+            conjuncts.add(createBoundPredicate(last));
+        }
+        Expression filter = selection.filter();
+        boolean canFail = filter != null && LinearPlan.canFailForAnyRow(filter);
+        conjuncts.addAll(canFail ? List.of() : Expressions.splitConjuncts(filter));
+        Expression safePart = Expressions.combineConjuncts(conjuncts);
         return new ReadSpec(
                 selection.tableId(),
-                last == null ? selection.condition() : narrowCondition(selection.condition(), last),
-                Expressions.combineConjuncts(conjuncts),
+                condition,
+                filter != null && canFail
+                        ? new Expression.Case(List.of(safePart), List.of(filter), Expressions.FALSE)
+                        : safePart,
                 null);
+    }
+
+    /** Returns comparisons of the leading sort columns that are true for all rows up to {@code bound}. */
+    private Expression createBoundPredicate(Row bound) {
+        Expression predicate = Expressions.TRUE;
+        for (SortKey key :
+                order.subList(0, Math.min(order.size(), MAX_BOUND_COLUMN_COUNT)).reversed()) {
+            SqlType type = table.columns().get(key.column()).type();
+            Expression column = new Expression.Column(key.column(), type);
+            Expression value = new Expression.Constant(bound.get(key.column()), type);
+            Expression isNull = new Expression.IsNull(column);
+            List<Expression> disjuncts = new ArrayList<>();
+            if (bound.get(key.column()) == null) {
+                disjuncts.add(new Expression.And(List.of(isNull, predicate)));
+                disjuncts.addAll(key.nullsFirst() ? List.of() : List.of(new Expression.Not(isNull)));
+            } else {
+                disjuncts.add(new Expression.And(
+                        List.of(new Expression.Comparison(ComparisonOperator.EQUAL, column, value), predicate)));
+                disjuncts.add(new Expression.Comparison(
+                        key.descending() ? ComparisonOperator.GREATER : ComparisonOperator.LESS, column, value));
+                disjuncts.addAll(key.nullsFirst() ? List.of(isNull) : List.of());
+            }
+            predicate = Predicates.combineDisjuncts(disjuncts);
+        }
+        return predicate;
     }
 
     /** Returns a predicate, never NULL, that is true for the rows that sort after {@code bound}. */
@@ -68,7 +109,8 @@ record OrderInterval(
     }
 
     /** Bounds {@code condition} by as many leading sort columns of {@code bound} as an index continues with. */
-    private KeyCondition narrowCondition(KeyCondition condition, Row bound) {
+    private KeyCondition narrowCondition(ReadSpec selection, Row bound) {
+        KeyCondition condition = selection.condition();
         KeyCondition.Range range = toRange(condition);
         if (range == null) {
             return condition;
@@ -83,15 +125,22 @@ record OrderInterval(
                 .filter(key -> !fixedColumns.contains(key.column()))
                 .toList();
         List<Integer> boundColumns = fixedColumns;
-        for (List<Integer> index : table.listKeyOrders()) {
+        List<Integer> orderedColumns = range.columns();
+        for (List<Integer> index : table.selectIndexes(LinearPlan.listSafeConjuncts(selection.filter()))
+                .listKeyOrders()) {
             if (Collections.indexOfSubList(index, range.columns()) == 0) {
                 int length =
                         fixedCount + countOrderedColumns(index.subList(fixedCount, index.size()), varyingOrder, bound);
                 boundColumns = length > boundColumns.size() ? index.subList(0, length) : boundColumns;
+                if (TableRead.countOrderedKeys(index.subList(fixedCount, index.size()), varyingOrder) > 0) {
+                    orderedColumns = List.copyOf(index.subList(
+                            0, Math.max(fixedCount + 1, range.columns().size())));
+                }
             }
         }
         if (boundColumns.size() == fixedCount) {
-            return condition;
+            // With NULL at the other end, only the filter can narrow the index.
+            return orderedColumns.equals(range.columns()) ? condition : range.withColumns(orderedColumns);
         }
         List<Integer> columns =
                 List.copyOf(boundColumns.size() > range.columns().size() ? boundColumns : range.columns());

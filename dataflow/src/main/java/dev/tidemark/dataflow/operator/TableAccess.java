@@ -2,6 +2,8 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.math.LongMath;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -15,13 +17,17 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.optimizer.FilterRanges;
 import dev.tidemark.sql.optimizer.LookupPaths;
 import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +51,7 @@ final class TableAccess {
 
     private final List<Integer> equalityColumns;
     private final @Nullable Expression filter;
+    private final boolean narrowsByFilter;
     private final List<Integer> keyColumns;
     private final List<Integer> lookupColumns;
 
@@ -58,6 +65,7 @@ final class TableAccess {
         this.lookupAccess = lookupPath == path ? access : new AccessPathEvaluator(lookupPath);
         this.equalityColumns = lookupPath.getEqualityColumns();
         this.filter = filter;
+        this.narrowsByFilter = path instanceof AccessPath.Range range && hasFurtherBounds(range, filter);
         this.guards = table.kind() != TableKind.BASE
                 ? List.of()
                 : Expressions.splitConjuncts(filter).stream()
@@ -83,7 +91,39 @@ final class TableAccess {
                 return new KeyCondition.Equal(table.primaryKey(), Set.of());
             }
         }
-        return access.evaluate(context);
+        KeyCondition condition = access.evaluate(context);
+        return narrowsByFilter && filter != null && condition instanceof KeyCondition.Range range
+                ? narrowRange(range, ConstantFolder.bindContext(filter, context))
+                : condition;
+    }
+
+    /** Returns the span of the parts of {@code range} that {@code boundFilter} can select, which is a smaller read set. */
+    private static KeyCondition narrowRange(KeyCondition.Range range, Expression boundFilter) {
+        if (AccessPathEvaluator.isEmpty(range)) {
+            return range;
+        }
+        RangeSet<Bytes> ranges = FilterRanges.deriveRanges(boundFilter, range.columns())
+                .subRangeSet(Range.closedOpen(range.lower(), range.upper()));
+        return ranges.isEmpty()
+                ? new KeyCondition.Range(range.columns(), Bytes.EMPTY, Bytes.EMPTY)
+                : new KeyCondition.Range(
+                        range.columns(),
+                        ranges.span().lowerEndpoint(),
+                        ranges.span().upperEndpoint());
+    }
+
+    /** Returns whether {@code filter} restricts the bounded column of {@code range} by more than the bounds do. */
+    private static boolean hasFurtherBounds(AccessPath.Range range, @Nullable Expression filter) {
+        if (range.isUnbounded() || range.columns().size() != range.prefix().size() + 1) {
+            return range.isUnbounded();
+        }
+        return LinearPlan.listGuards(filter).stream()
+                        .filter(conjunct -> FilterRanges.restrictsColumn(
+                                conjunct, range.columns().getLast()))
+                        .count()
+                > Stream.of(range.lower(), range.upper(), range.textPrefix())
+                        .filter(Objects::nonNull)
+                        .count();
     }
 
     /** Returns the IN lists of several values that a look-up combines with each of its keys. */

@@ -39,7 +39,10 @@ record TopKNode(
         implements Node {
     @Override
     public Operator start(Execution execution) {
-        return new TopKOperator(execution);
+        RowWindow.Bounds bounds = window.evaluateBounds(execution.getContext());
+        return bounds.start() == bounds.end()
+                ? new ConstantNode(_ -> Cursors.EMPTY).start(execution)
+                : new TopKOperator(execution, bounds);
     }
 
     @Override
@@ -70,9 +73,9 @@ record TopKNode(
         private final RowWindow.Bounds bounds;
         private long position;
 
-        TopKOperator(Execution execution) {
+        TopKOperator(Execution execution, RowWindow.Bounds bounds) {
             super(execution, input, groupColumns);
-            bounds = window.evaluateBounds(execution.getContext());
+            this.bounds = bounds;
         }
 
         @Override

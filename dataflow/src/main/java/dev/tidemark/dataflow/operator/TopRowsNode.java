@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,12 +28,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param order columns of the scanned table; a total order if {@code pipeline} is null
  * @param pipeline builds the plan's operators over the given scan; null for a bare scan
+ * @param accumulation if present, the scan yields its additive rows. The columns of {@code order} are among its keys.
  */
 record TopRowsNode(
         TableAccess access,
         List<SortKey> order,
         RowWindow window,
-        @Nullable UnaryOperator<Node> pipeline) implements Node {
+        @Nullable UnaryOperator<Node> pipeline,
+        @Nullable Accumulation accumulation)
+        implements Node {
     /** With a larger limit, replicas would hold too many rows, and the whole selection is read instead. */
     static final long MAX_LIMIT = 100_000;
 
@@ -42,14 +46,32 @@ record TopRowsNode(
     private static final int SLACK_GROWTH_FACTOR = 8;
     private static final int MAX_HINT_VALUE_BYTES = 256;
 
+    /** Hints are whole rows, so past this many it is cheaper to let the replicas accumulate the rest of the selection. */
+    private static final int MAX_ACCUMULATED_SLACK = 50_000;
+
     /** Stands for the next interval in {@link Operator#loadRows}. Operators on the way to the scan treat it as new keys. */
     private static final List<Row> NEXT_INTERVAL = List.of(Row.EMPTY);
+
+    /** Creates the node of a bare scan. */
+    TopRowsNode(TableAccess access, List<SortKey> order, RowWindow window) {
+        this(access, order, window, null, null);
+    }
 
     @Override
     public Operator start(Execution execution) {
         long limit = window.evaluateBounds(execution.getContext()).end();
         return limit > MAX_LIMIT
-                ? applyPipeline(ScanNode.createForRows(access)).start(execution)
+                ? applyPipeline(
+                                accumulation == null
+                                        ? ScanNode.createForRows(access)
+                                        : ScanNode.createForAccumulation(
+                                                access,
+                                                new Accumulation(
+                                                        accumulation.filter(),
+                                                        accumulation.keys(),
+                                                        accumulation.sums()),
+                                                accumulation.extremeKeyCount()))
+                        .start(execution)
                 : start(
                         execution,
                         access.evaluateAccessPath(execution.getContext()),
@@ -138,7 +160,9 @@ record TopRowsNode(
             hintCount = limit - outputRowCount + slack;
             slack = (slack + 1) * SLACK_GROWTH_FACTOR;
             previousCutoff = cutoff;
-            cutoff = slack > MAX_LIMIT * SLACK_GROWTH_FACTOR ? null : findCutoff(cutoff, (int) hintCount, timestamp);
+            cutoff = slack > (accumulation == null ? MAX_LIMIT * SLACK_GROWTH_FACTOR : MAX_ACCUMULATED_SLACK)
+                    ? null
+                    : findCutoff(cutoff, (int) hintCount, timestamp);
             complete = cutoff == null;
             return countRows(output.loadRows(NEXT_INTERVAL, timestamp));
         }
@@ -178,6 +202,18 @@ record TopRowsNode(
             return new OrderInterval(access.getTable(), order, after, last).restrictRead(selection);
         }
 
+        /** Returns the read that the scan makes of an interval. */
+        private ReadSpec createScanSpec(@Nullable Row after, @Nullable Row last) {
+            ReadSpec interval = createInterval(after, last);
+            if (accumulation == null) {
+                return interval;
+            }
+            Accumulation bound = ScanNode.bindAccumulation(accumulation, execution.getContext());
+            int extremeKeyCount = execution.readsCommittedSnapshot() ? bound.extremeKeyCount() : 0;
+            return interval.withReduction(new ReadSpec.Accumulate(
+                    new Accumulation(interval.filter(), bound.keys(), bound.sums(), extremeKeyCount), null));
+        }
+
         private UpdateCursor countRows(UpdateCursor updates) {
             return execution.mapUpdates(updates, (update, rows) -> {
                 outputRowCount += update.diff();
@@ -207,7 +243,7 @@ record TopRowsNode(
         private final class IntervalScan implements Operator {
             @Override
             public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
-                ReadSpec interval = createInterval(previousCutoff, cutoff);
+                ReadSpec interval = createScanSpec(previousCutoff, cutoff);
                 if (pipeline != null
                         || previousCutoff != null
                         || hintCount > ReadSpec.TopRows.MAX_EXACT_HINT_ROW_COUNT) {
@@ -228,7 +264,7 @@ record TopRowsNode(
 
             @Override
             public UpdateCursor advance(long afterTimestamp, long timestamp) {
-                return execution.getSource().readChanges(createInterval(null, cutoff), afterTimestamp, timestamp);
+                return execution.getSource().readChanges(createScanSpec(null, cutoff), afterTimestamp, timestamp);
             }
         }
     }

@@ -1,13 +1,16 @@
 package dev.tidemark.dataflow.source;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,18 +91,49 @@ public record ReadSpec(
      *     Otherwise the reader depends on the whole selection.
      * @param projection if present, {@code order} refers to its values, and ties are broken by their encoding. The rows are
      *     still returned whole, and so is every row for which it or the filter throws. It needs no statement context.
+     * @param groupColumns if there are any, {@code limit} applies to each group of rows with equal values in them
      */
     @Tag(0x17603A37)
     public record TopRows(
             List<SortKey> order,
             long limit,
             boolean isHint,
-            @Nullable List<Expression> projection) implements Reduction {
+            @Nullable List<Expression> projection,
+            @Since(ClusterVersion.V0_5) List<Integer> groupColumns)
+            implements Reduction {
         /** For a longer hint, a share of it from each partition is much cheaper than the exact rows. */
         public static final int MAX_EXACT_HINT_ROW_COUNT = 4;
+
+        public TopRows {
+            groupColumns = Objects.requireNonNullElse(groupColumns, List.of());
+        }
 
         public TopRows(List<SortKey> order, long limit, boolean isHint) {
             this(order, limit, isHint, null);
         }
+
+        public TopRows(List<SortKey> order, long limit, boolean isHint, @Nullable List<Expression> projection) {
+            this(order, limit, isHint, projection, List.of());
+        }
+
+        public TopRows withLimit(long newLimit) {
+            return new TopRows(order, newLimit, isHint, projection, groupColumns);
+        }
     }
+
+    /**
+     * Returns one row for each partition, with an estimate of the index entries that the same read would examine there. It
+     * takes bounded work, and only the planner uses it.
+     *
+     * @param perKey whether to estimate the entries of a typical key of the condition's columns instead
+     */
+    @Tag(0x6B1E57A3)
+    public record Estimate(boolean perKey) implements Reduction {}
+
+    /**
+     * Returns from each partition up to {@code rowCount} stored rows at one end of the copy {@code copyId} of a view. They
+     * are only a hint, and a replica that lacks the copy returns none.
+     */
+    @Tag(0x2C94D0F1)
+    public record CopyEnd(int copyId, boolean descending, int rowCount) implements Reduction {}
 }

@@ -22,6 +22,7 @@ public final class TopRowBuffer {
     private static final int PRUNE_SLACK_ROWS = 64;
 
     private final long limit;
+    private final boolean isGrouped;
     private final @Nullable Evaluator fallibleFilter;
     private final @Nullable Evaluator projection;
     private final Comparator<Row> order;
@@ -41,6 +42,7 @@ public final class TopRowBuffer {
     /** {@code filter} is that of the read, and {@code primaryKey} that of its table. */
     public TopRowBuffer(ReadSpec.TopRows top, @Nullable Expression filter, List<Integer> primaryKey) {
         limit = top.limit();
+        isGrouped = !top.groupColumns().isEmpty();
         if (top.projection() == null) {
             fallibleFilter = null;
             projection = null;
@@ -52,8 +54,11 @@ public final class TopRowBuffer {
         }
     }
 
-    /** Considers a selected row. Returns false if evaluating it fails, in which case the caller must return the row. */
+    /** Considers a selected row. Returns false if evaluating it fails or the read has groups; the caller must then return the row. */
     public boolean tryAdd(Row row) {
+        if (isGrouped) {
+            return false;
+        }
         Row sortKey;
         try {
             if (fallibleFilter != null) {
@@ -82,6 +87,15 @@ public final class TopRowBuffer {
         discarded.forEach(candidate -> sizeBytes -= candidate.getByteCount());
         discarded.clear();
         cutoffKey = candidates.getLast().sortKey();
+    }
+
+    /** Returns a row such that none after it is part of the result, or null. The read must have no projection. */
+    public @Nullable Row findCutoffRow() {
+        // Sorting is left until enough rows have arrived to move the cutoff much.
+        if (limit > 0 && candidates.size() >= (cutoffKey == null ? limit : limit + 1 + limit / 4)) {
+            pruneCandidates();
+        }
+        return cutoffKey;
     }
 
     public int getRowCount() {

@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.cluster.LeaderCaller;
@@ -18,6 +19,7 @@ import dev.tidemark.gateway.cluster.RetryPolicy;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.gateway.read.ReadCaches;
+import dev.tidemark.gateway.read.RowEstimates;
 import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.transaction.CatalogCommit;
@@ -34,7 +36,9 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     private final ClusterClient cluster;
     private final ReadCaches caches;
+    private final RowEstimates estimates = new RowEstimates();
     private final BooleanSupplier isNodeAccepted;
 
     public ClusterCoordinator(TransactionServices services) {
@@ -164,6 +169,17 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public ClusterSource openSource(Cancellation cancellation) {
         return services.workers().openSource(cancellation);
+    }
+
+    @Override
+    public Map<ReadSpec, Long> estimateRows(Collection<ReadSpec> reads, Cancellation cancellation) {
+        return estimates.estimateRows(
+                reads, () -> openSource(cancellation), cluster.snapshots().getSnapshot());
+    }
+
+    @Override
+    public void discardEstimates() {
+        estimates.discardAll();
     }
 
     @Override

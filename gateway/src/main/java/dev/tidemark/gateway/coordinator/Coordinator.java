@@ -6,6 +6,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -16,7 +17,9 @@ import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.transaction.Transaction;
 import dev.tidemark.gateway.transaction.TransactionOptions;
 import dev.tidemark.sql.catalog.Catalog;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +78,12 @@ public interface Coordinator {
 
     /** Returns the stored tables. The caller must hold the history that it reads. */
     ClusterSource openSource(Cancellation cancellation);
+
+    /** Returns a recent result of each of {@code reads}, which have a {@link ReadSpec.Estimate}. */
+    Map<ReadSpec, Long> estimateRows(Collection<ReadSpec> reads, Cancellation cancellation);
+
+    /** Makes {@link #estimateRows} measure again. */
+    void discardEstimates();
 
     /** Keeps {@code timestamp} readable until the hold is moved or closed. */
     HistoryHold holdHistory(long timestamp);

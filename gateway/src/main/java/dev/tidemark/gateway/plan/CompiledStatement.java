@@ -3,6 +3,7 @@ package dev.tidemark.gateway.plan;
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.PlanFootprint;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Evaluator;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement with all the work done that does not depend on its parameters. It is immutable, so sessions may share it.
  *
+ * @param declaredTypes the parameter types that it was planned with
  * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
  * @param lockPlans the compiled {@link PlannedStatement#locks}
  * @param localQuery present if the gateway can evaluate the statement by itself
@@ -28,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record CompiledStatement(
         ParsedStatement parsed,
+        List<SqlType> declaredTypes,
         PlannedStatement planned,
         long catalogVersion,
         List<ExecutablePlan> executables,
         List<LockingClauses.Plan> lockPlans,
         @Nullable LocalQuery localQuery,
         Map<Integer, Evaluator[]> settingChanges) {
-    public static CompiledStatement compile(ParsedStatement parsed, PlannedStatement planned, Catalog catalog) {
+    public static CompiledStatement compile(
+            ParsedStatement parsed, List<SqlType> declaredTypes, PlannedStatement planned, Catalog catalog) {
         List<ExecutablePlan> executables = listPlans(planned.action()).stream()
                 .map(plan -> ExecutablePlan.compile(plan, catalog))
                 .toList();
@@ -42,7 +46,8 @@ public record CompiledStatement(
                 .map(lock -> LockingClauses.Plan.compile(lock, catalog))
                 .toList();
         if (!(planned.action() instanceof Action.Query query)) {
-            return new CompiledStatement(parsed, planned, catalog.version(), executables, locks, null, Map.of());
+            return new CompiledStatement(
+                    parsed, declaredTypes, planned, catalog.version(), executables, locks, null, Map.of());
         }
         Map<Integer, Evaluator[]> settingChanges = query.settingChanges().stream()
                 .collect(ImmutableMap.toImmutableMap(
@@ -53,7 +58,7 @@ public record CompiledStatement(
         LocalQuery localQuery =
                 query.asOf() == null && !planned.dependsOnCatalog() ? LocalQuery.tryCompile(query.plan()) : null;
         return new CompiledStatement(
-                parsed, planned, catalog.version(), executables, locks, localQuery, settingChanges);
+                parsed, declaredTypes, planned, catalog.version(), executables, locks, localQuery, settingChanges);
     }
 
     private static List<? extends StatementPlan> listPlans(Action action) {

@@ -3,11 +3,14 @@ package dev.tidemark.gateway.plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
 import dev.tidemark.sql.statement.Planner;
@@ -38,7 +41,11 @@ public final class PlanCache {
     private final Cache<CompiledStatement, Boolean> chargedPlans =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
-    private record Key(String text, List<SqlType> parameterTypes, long catalogVersion) {}
+    private record Key(String text, List<SqlType> parameterTypes, long catalogVersion, Map<Probe, Long> probeResults) {
+        Key(String text, List<SqlType> parameterTypes, long catalogVersion) {
+            this(text, parameterTypes, catalogVersion, Map.of());
+        }
+    }
 
     public PlanCache(Planner planner, long maxBytes, MeterRegistry meters) {
         this.planner = planner;
@@ -96,6 +103,7 @@ public final class PlanCache {
             // These have no plan to share, and each SET of a request id has a new text.
             return new CompiledStatement(
                     parsed,
+                    declaredTypes,
                     planCommand(command, declaredTypes),
                     catalog.version(),
                     List.of(),
@@ -108,9 +116,33 @@ public final class PlanCache {
         return cached != null ? cached : compilePlan(key, parsed, catalog);
     }
 
+    /**
+     * Returns the plan of the statement of {@code plan} for {@code probeResults}. {@code catalog} is that of {@code plan},
+     * which is also the result if the statement is too long to cache or exceeds a limit with these results.
+     */
+    public CompiledStatement getVariant(CompiledStatement plan, Map<Probe, Long> probeResults, Catalog catalog) {
+        if (probeResults.isEmpty() || plan.parsed().text().length() > MAX_CACHED_TEXT_LENGTH) {
+            return plan;
+        }
+        Key key = new Key(plan.parsed().text(), plan.declaredTypes(), catalog.version(), probeResults);
+        try {
+            return plans.getIfPresent(key) instanceof CompiledStatement cached
+                    ? cached
+                    : compilePlan(key, plan.parsed(), catalog);
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.STATEMENT_TOO_COMPLEX) {
+                throw e;
+            }
+            return plan;
+        }
+    }
+
     private CompiledStatement compilePlan(Key key, ParsedStatement parsed, Catalog catalog) {
-        CompiledStatement compiled =
-                CompiledStatement.compile(parsed, planner.plan(parsed, catalog, key.parameterTypes()), catalog);
+        CompiledStatement compiled = CompiledStatement.compile(
+                parsed,
+                key.parameterTypes(),
+                planner.plan(parsed, catalog, key.parameterTypes(), key.probeResults()),
+                catalog);
         // The plan of a subscription retains its whole catalog.
         if (key.text().length() <= MAX_CACHED_TEXT_LENGTH
                 && isCacheable(parsed)

@@ -244,6 +244,11 @@ public final class ClusterSource implements DataSource {
         return new Cursor(startRead(spec, afterTimestamp, timestamp, false, NO_WRITE, isIncluded), true);
     }
 
+    /** Returns the part of {@link #read} that is in {@code partition}. */
+    UpdateCursor readPartition(ReadSpec spec, long timestamp, int partition) {
+        return new Cursor(startRead(spec, null, timestamp, false, () -> null, other -> other == partition), false);
+    }
+
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
     public HistoryCursor readHistory(ReadSpec spec, long afterTimestamp, long timestamp) {
         return openCursor(spec, afterTimestamp, timestamp, true);
@@ -376,6 +381,9 @@ public final class ClusterSource implements DataSource {
 
     /** Returns whether the read is known to be large. Any other becomes a bulk read when its first page is not its last. */
     private static boolean isBulk(ReadSpec spec, @Nullable Long afterTimestamp) {
+        if (spec.reduction() instanceof ReadSpec.Estimate || spec.reduction() instanceof ReadSpec.CopyEnd) {
+            return false;
+        }
         return switch (spec.condition()) {
             case KeyCondition.Equal equal -> equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT;
             case KeyCondition.Range _ -> false;

@@ -85,10 +85,11 @@ public final class ResultCache {
             case ReadSpec.Accumulate accumulate -> accumulate.accumulation().extremeKeyCount() == 0;
             case ReadSpec.TopRows top ->
                 top.projection() == null
+                        && top.groupColumns().isEmpty()
                         && top.limit()
                                 <= (top.isHint() ? ReadSpec.TopRows.MAX_EXACT_HINT_ROW_COUNT : MAX_FIRST_ROW_COUNT);
             case ReadSpec.Packed _ -> true;
-            case ReadSpec.Columns _ -> false;
+            case ReadSpec.Columns _, ReadSpec.Estimate _, ReadSpec.CopyEnd _ -> false;
             case null -> false;
         };
     }

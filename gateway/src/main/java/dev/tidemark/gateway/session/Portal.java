@@ -11,14 +11,22 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.statement.Action;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and the rows that it has not sent yet. */
 final class Portal {
     private static final int OVERHEAD_BYTES = 256;
+
+    /** Conditions reveal partial indexes, both reveal access paths, and the counts of those reveal further join orders. */
+    private static final int MAX_PROBE_ROUND_COUNT = 4;
+
     private static final byte[] @Nullable [] NO_TEXTS = {};
 
     private final PreparedStatement statement;
@@ -27,6 +35,9 @@ final class Portal {
     private final int inputBytes;
     private byte[] @Nullable [] untypedTexts = NO_TEXTS;
     private CompiledStatement compiled;
+    /** They stay fixed once the portal has started, so that only DDL can change its plan. */
+    private Map<Probe, Long> probeResults = Map.of();
+
     private State state = State.NEW;
     private Description description = Description.NONE;
     private boolean columnsPinned;
@@ -109,7 +120,8 @@ final class Portal {
     /** Plans the statement again if {@code catalog} has another version, and returns the plan. */
     CompiledStatement updatePlan(Catalog catalog) {
         if (compiled.catalogVersion() != catalog.version()) {
-            CompiledStatement replanned = checkReplanned(statement.getPlan(catalog));
+            CompiledStatement replanned =
+                    checkReplanned(statement.getVariant(statement.getPlan(catalog), probeResults, catalog));
             if (compiled.getAction() instanceof Action.CopyIn copy
                     && !copy.columns().equals(((Action.CopyIn) replanned.getAction()).columns())) {
                 throw new SqlException(
@@ -124,6 +136,23 @@ final class Portal {
             compiled = replanned;
         }
         return compiled;
+    }
+
+    /** Replaces the plan, which must be one for {@code catalog}, by that for the results of {@code prober}. */
+    void choosePlan(Catalog catalog, Function<List<Probe>, Map<Probe, Long>> prober) {
+        CompiledStatement base = compiled;
+        for (int round = 0;
+                round < MAX_PROBE_ROUND_COUNT && !compiled.planned().probes().isEmpty();
+                round++) {
+            Map<Probe, Long> results =
+                    new HashMap<>(prober.apply(compiled.planned().probes()));
+            if (results.isEmpty()) {
+                return;
+            }
+            results.putAll(probeResults);
+            probeResults = results;
+            compiled = statement.getVariant(base, results, catalog);
+        }
     }
 
     /** Replaces the plan of a portal that has not started by the last one of its statement. */

@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
+import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
@@ -156,6 +157,10 @@ final class PreparedStatement {
         }
         compiled = replanned;
         return replanned;
+    }
+
+    CompiledStatement getVariant(CompiledStatement plan, Map<Probe, Long> probeResults, Catalog catalog) {
+        return planCache.getVariant(plan, probeResults, catalog);
     }
 
     /** Keeps the converted literals while their types stay the same, and otherwise reads them from the text from then on. */

@@ -167,9 +167,12 @@ final class StatementExecutor {
                 startMicros,
                 drawSeed(),
                 portal.getStatement().addLiteralZone(settings.captureValues()));
+        if (!compiled.planned().probes().isEmpty()) {
+            new PlanProber(resources, context).choosePlan(portal);
+        }
         ZoneId zone = getZone();
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
-        switch (compiled.getAction()) {
+        switch (portal.getPlan().getAction()) {
             case Action.Query query -> {
                 if (compiled.localQuery() instanceof LocalQuery local) {
                     Row row = resources

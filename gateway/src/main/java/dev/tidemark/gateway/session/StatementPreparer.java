@@ -118,7 +118,7 @@ final class StatementPreparer {
     PreparedStatement prepareFetch(ParsedStatement fetch, List<ResultColumn> columns) {
         PlannedStatement planned =
                 new PlannedStatement(new Action.Session((SessionCommand) fetch.node()), List.of(), columns);
-        CompiledStatement compiled = CompiledStatement.compile(fetch, planned, Catalog.INITIAL);
+        CompiledStatement compiled = CompiledStatement.compile(fetch, List.of(), planned, Catalog.INITIAL);
         return new PreparedStatement(planCache, fetch.text(), 0, compiled, NO_OIDS, null, getZoneName());
     }
 
@@ -258,6 +258,10 @@ final class StatementPreparer {
 
     void checkRelations(SessionCommand.CheckRelations command) {
         RelationChecks.checkRelations(refreshCatalog(), command);
+        if (command.kind() == null) {
+            // After ANALYZE, the estimates must reflect all writes that preceded it.
+            resources.coordinator().discardEstimates();
+        }
     }
 
     /** A failed transaction accepts only the statements that end it. */

@@ -82,6 +82,7 @@ final class UnplannableWrites {
                 .toList();
         return new CompiledStatement(
                 parsed,
+                declaredTypes,
                 new PlannedStatement(action, types, null),
                 NO_CATALOG_VERSION,
                 List.of(),

@@ -18,6 +18,8 @@ public enum Setting {
     REQUEST_ID("tidemark.request_id", "", UnaryOperator.identity()),
     REPORT_COMMITS("tidemark.report_commits", "off", SettingParsers::parseBoolean),
     READ_REPLICA("tidemark.read_replica", "-1", SettingParsers.createIntegerRange(-1, Byte.MAX_VALUE)),
+    /** Unless it is 0, the planner's estimates are random. Tests use it to check that no result depends on the plan. */
+    ESTIMATE_SEED("tidemark.estimate_seed", "0", SettingParsers.createIntegerRange(0, Integer.MAX_VALUE)),
     SESSION_ID("tidemark.session_id", "", null),
     BACKEND_PID("tidemark.backend_pid", "0", null),
     COMMIT_TIMESTAMP("tidemark.commit_timestamp", "", null),

@@ -48,6 +48,10 @@ public record SettingValues(
                 SettingParsers.getMillis(getValue(assigned, Setting.IDLE_SESSION_TIMEOUT)));
     }
 
+    public int getEstimateSeed() {
+        return Integer.parseInt(getValue(assigned, Setting.ESTIMATE_SEED));
+    }
+
     /** Returns these values with {@code key} assigned, or unassigned if {@code value} is null. */
     SettingValues withValue(String key, @Nullable String value) {
         if (Objects.equals(assigned.get(key), value)) {

@@ -27,6 +27,7 @@ import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -256,6 +257,14 @@ final class SimulatedStore {
                 }
             }
         });
+        if (request.spec().reduction() instanceof ReadSpec.CopyEnd) {
+            return List.of();
+        }
+        if (request.spec().reduction() instanceof ReadSpec.Estimate) {
+            // No result may depend on an estimate, so these are arbitrary.
+            return List.of(new Update(
+                    Row.of(1L << Math.floorMod(HashCommon.mix(request.timestamp() + updates.size()), 20)), 1));
+        }
         if (request.spec().reduction() instanceof ReadSpec.Columns columns) {
             updates.replaceAll(update -> new Update(columns.projectRow(update.row()), update.diff()));
         }

@@ -1,13 +1,20 @@
 package dev.tidemark.sql.catalog;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.LinearPlan;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +35,56 @@ public record TableDefinition(
      * An ordered index that each replica derives from its own rows.
      *
      * @param otherColumns the columns that its INCLUDE and WHERE clauses name, or null for none; dropping one drops the index
+     * @param keys the declared order, or empty if it is {@code columns} ascending. Entries are stored ascending either way,
+     *     and a replica reads them in any combination of directions.
+     * @param predicate its WHERE clause. It is TRUE in the result of {@link #selectIndexes}.
      */
     public record Index(
             int id,
             String name,
             List<Integer> columns,
-            @Nullable List<Integer> otherColumns) {
+            @Nullable List<Integer> otherColumns,
+            @Since(ClusterVersion.V0_5) List<AggregateCall.Ordering> keys,
+            @Since(ClusterVersion.V0_5) @Nullable Expression predicate) {
+        public Index {
+            keys = Objects.requireNonNullElse(keys, List.of());
+        }
+
         public Index(int id, String name, List<Integer> columns) {
-            this(id, name, columns, null);
+            this(id, name, columns, null, List.of(), null);
+        }
+
+        /** Returns the conjuncts that a row must satisfy to have an entry. If the predicate can fail, every row has one. */
+        public List<Expression> listConditions() {
+            return LinearPlan.listSafeConjuncts(predicate);
+        }
+
+        public boolean isPartial() {
+            return !listConditions().isEmpty();
+        }
+
+        /** Returns whether it has an entry for each row that satisfies {@code conjuncts}. */
+        public boolean coversRows(List<Expression> conjuncts) {
+            return listConditions().stream()
+                    .allMatch(condition ->
+                            conjuncts.stream().anyMatch(conjunct -> Expressions.isSameTest(conjunct, condition)));
+        }
+
+        /** Returns the columns of the predicate if {@link #selectIndexes} has found it satisfied, and otherwise none. */
+        public List<Integer> listSatisfiedColumns() {
+            return Expressions.TRUE.equals(predicate) && otherColumns != null ? otherColumns : List.of();
+        }
+
+        public Index withPredicate(@Nullable Expression newPredicate) {
+            return new Index(id, name, columns, otherColumns, keys, newPredicate);
+        }
+
+        private Index markSatisfied() {
+            List<Integer> predicateColumns =
+                    Expressions.collectColumns(Expressions.combineConjuncts(listConditions())).stream()
+                            .boxed()
+                            .toList();
+            return new Index(id, name, columns, predicateColumns, keys, Expressions.TRUE);
         }
 
         public boolean dependsOn(int position) {
@@ -69,9 +118,23 @@ public record TableDefinition(
                 id, name, kind, columns, primaryKey, primaryKeyName, List.of(), List.of(), List.of(), List.of());
     }
 
-    /** Returns the columns of the primary key, and then those of each index. */
+    /** Returns this table as a read of the rows that satisfy {@code conjuncts} sees it: the partial indexes that hold them count as complete. */
+    public TableDefinition selectIndexes(List<Expression> conjuncts) {
+        return indexes.stream().noneMatch(Index::isPartial)
+                ? this
+                : withIndexes(indexes.stream()
+                        .map(index -> index.isPartial() && index.coversRows(conjuncts) ? index.markSatisfied() : index)
+                        .toList());
+    }
+
+    public List<Index> listCompleteIndexes() {
+        return indexes.stream().filter(index -> !index.isPartial()).toList();
+    }
+
+    /** Returns the columns of the primary key, and then those of each of {@link #listCompleteIndexes}. */
     public List<List<Integer>> listKeys() {
-        return Stream.concat(Stream.of(primaryKey), indexes.stream().map(Index::columns))
+        return Stream.concat(
+                        Stream.of(primaryKey), listCompleteIndexes().stream().map(Index::columns))
                 .toList();
     }
 
@@ -79,7 +142,7 @@ public record TableDefinition(
     public List<List<Integer>> listKeyOrders() {
         return Stream.concat(
                         Stream.of(primaryKey),
-                        indexes.stream()
+                        listCompleteIndexes().stream()
                                 .map(index -> Stream.concat(index.columns().stream(), primaryKey.stream())
                                         .toList()))
                 .toList();
@@ -97,6 +160,22 @@ public record TableDefinition(
                 .filter(prefix -> !fixed.containsAll(prefix))
                 .max(Comparator.comparingInt(prefix -> prefix.equals(primaryKey) ? Integer.MAX_VALUE : prefix.size()))
                 .orElse(List.of());
+    }
+
+    /** Returns whether the primary key or an index without a predicate starts with {@code prefix}. */
+    public boolean hasCompleteKey(List<Integer> prefix) {
+        return Stream.concat(
+                        Stream.of(primaryKey),
+                        indexes.stream()
+                                .filter(index -> index.predicate() == null)
+                                .map(Index::columns))
+                .anyMatch(key -> Collections.indexOfSubList(key, prefix) == 0);
+    }
+
+    /** Returns whether no two rows have the same values, none of them NULL, in {@code keyColumns}. */
+    public boolean isUniqueKey(List<Integer> keyColumns) {
+        return (!primaryKey.isEmpty() && keyColumns.containsAll(primaryKey))
+                || uniqueConstraints.stream().anyMatch(constraint -> keyColumns.containsAll(constraint.columns()));
     }
 
     public Bytes encodePrimaryKey(Row row) {

@@ -48,6 +48,12 @@ public final class StoredLiterals {
                                 : column.withDefault(
                                         resolveExpression(column.defaultValue()), column.defaultRounding()))
                         .toList())
+                .withIndexes(table.indexes().stream()
+                        .map(index -> index.predicate() == null
+                                ? index
+                                : index.withPredicate(
+                                        ConstantFolder.foldConstants(resolveExpression(index.predicate()))))
+                        .toList())
                 .withChecks(table.checks().stream()
                         .map(check ->
                                 new TableDefinition.CheckConstraint(check.name(), resolveExpression(check.predicate())))

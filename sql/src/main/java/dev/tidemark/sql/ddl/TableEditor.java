@@ -154,23 +154,15 @@ final class TableEditor {
     }
 
     void createIndex(Definition.CreateIndex create) {
-        List<Integer> columns = resolveKey(Relations.removeDuplicates(create.columnNames()));
-        BitSet otherColumns = create.predicate() == null
-                ? new BitSet()
-                : Expressions.collectColumns(binder.bindCheck(create.predicate(), table));
-        create.includedNames().forEach(name -> otherColumns.set(RelationNames.getColumn(table, name)));
+        List<Integer> columns = resolveKey(Relations.removeDuplicates(create.listColumnNames()));
+        IndexOptions options = IndexOptions.bindOptions(create, table, binder);
         if (create.name() == null || catalog.checkNewName(create.name(), create.ifNotExists())) {
             String name = chooseIndexName(
-                    create.name(), Relations.concat(create.columnNames(), create.includedNames()), "idx");
+                    create.name(), Relations.concat(create.listColumnNames(), create.includedNames()), "idx");
             if (create.unique()) {
                 addUniqueConstraint(name, columns, false, true);
             }
-            addIndex(
-                    name,
-                    columns,
-                    otherColumns.isEmpty()
-                            ? null
-                            : otherColumns.stream().boxed().toList());
+            addIndex(options.createIndex(catalog.allocateId(), name, columns));
         }
     }
 
@@ -477,13 +469,11 @@ final class TableEditor {
 
     private void addKey(String name, List<Integer> columns, boolean primary) {
         addUniqueConstraint(name, columns, primary, false);
-        addIndex(name, columns, null);
+        addIndex(new TableDefinition.Index(catalog.allocateId(), name, columns));
     }
 
-    private void addIndex(String name, List<Integer> columns, @Nullable List<Integer> otherColumns) {
-        updateTable(table.withIndexes(Relations.concat(
-                table.indexes(),
-                List.of(new TableDefinition.Index(catalog.allocateId(), name, columns, otherColumns)))));
+    private void addIndex(TableDefinition.Index index) {
+        updateTable(table.withIndexes(Relations.concat(table.indexes(), List.of(index))));
     }
 
     /** Uses the pending key table for these columns if an earlier step has added one. */

@@ -110,7 +110,7 @@ public final class ViewEditor {
     }
 
     static void createIndex(CatalogEditor editor, ViewDefinition view, Definition.CreateIndex create) {
-        List<String> columnNames = Relations.concat(create.columnNames(), create.includedNames());
+        List<String> columnNames = Relations.concat(create.listColumnNames(), create.includedNames());
         for (String columnName : columnNames) {
             if (!view.columnNames().contains(columnName)) {
                 throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
@@ -121,7 +121,7 @@ public final class ViewEditor {
             TableDefinition.Index index = new TableDefinition.Index(
                     editor.allocateId(),
                     name,
-                    create.columnNames().stream()
+                    create.listColumnNames().stream()
                             .distinct()
                             .map(view.columnNames()::indexOf)
                             .toList());

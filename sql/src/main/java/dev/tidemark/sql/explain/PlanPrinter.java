@@ -115,9 +115,31 @@ public final class PlanPrinter {
                         scan.projection(),
                         ScanPrinter.describeRead(scan.read(), List.of()).withDetail(FIRST_ROWS));
             case PhysicalPlan.OrderedSteps ordered -> describePlan(ordered.steps());
-            case PhysicalPlan.OrderedScan scan ->
-                ScanPrinter.describeRead(scan.read(), scan.order()).withDetail(FIRST_ROWS);
+            case PhysicalPlan.OrderedScan scan -> {
+                ExplainNode rows = ScanPrinter.describeRead(scan.read(), scan.order());
+                yield scan.aggregate() == null
+                        ? rows.withDetail(FIRST_ROWS)
+                        : describeAggregate(
+                                scan.aggregate(), rows.withDetail("Replicas: partial aggregates of the first groups"));
+            }
+            case PhysicalPlan.LateralTopRows lateral -> {
+                ExplainNode left = describePlan(lateral.left());
+                ExplainNode right =
+                        ScanPrinter.describeLateralRead(lateral.access()).withDetail(FIRST_ROWS);
+                yield new ExplainNode(
+                        "Lateral join",
+                        List.of(),
+                        List.of(left, right),
+                        Relations.concat(left.columnNames(), right.columnNames()));
+            }
             case PhysicalPlan.ViewRead read -> describeViewRead(read);
+            case PhysicalPlan.ViewPage page ->
+                ExplainNode.of(
+                        "First groups of "
+                                + catalog.getFragment(page.scan().fragmentId())
+                                        .table()
+                                        .name() + ": in a query",
+                        describePlan(page.allRows()));
             case PhysicalPlan.Filter filter -> describeFilter(filter.predicate(), describePlan(filter.input()));
             case PhysicalPlan.Project project -> describeProject(project.expressions(), describePlan(project.input()));
             case PhysicalPlan.FlatMap flatMap -> describeFlatMap(flatMap.plan(), describePlan(flatMap.input()));
@@ -273,10 +295,7 @@ public final class PlanPrinter {
     private static String formatOrder(List<SortKey> order, ExplainNode input) {
         return order.stream()
                 .map(key -> input.columnNames().get(key.column())
-                        + (key.descending() ? " DESC" : "")
-                        + (key.nullsFirst() == key.descending()
-                                ? ""
-                                : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                        + SortKey.formatDirection(key.descending(), key.nullsFirst()))
                 .collect(Collectors.joining(", "));
     }
 

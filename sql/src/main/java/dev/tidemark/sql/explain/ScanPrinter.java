@@ -3,18 +3,18 @@ package dev.tidemark.sql.explain;
 import static dev.tidemark.sql.explain.ExplainNode.formatExpression;
 import static dev.tidemark.sql.explain.ExplainNode.formatList;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.LateralAccess;
 import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,13 +39,17 @@ final class ScanPrinter {
                 read, columns.equals(read.path().getEqualityColumns()) ? "Key lookup" : "Range scan", columns, details);
     }
 
+    static ExplainNode describeLateralRead(LateralAccess access) {
+        TableRead read = new TableRead(access.table(), new AccessPath.Full(), null, List.of(), access.tableWidth());
+        return createNode(read, "Join lookup", access.keyColumns(), List.of());
+    }
+
     /** The expressions of {@code paths} read the columns {@code leftNames}. */
     static ExplainNode describeCorrelatedRead(TableRead read, List<AccessPath> paths, List<String> leftNames) {
         List<String> details = new ArrayList<>();
         for (int index = 0; index < paths.size(); index++) {
             if (index > 0) {
-                details.add("Or using "
-                        + findIndexName(read.table(), paths.get(index).getColumns()));
+                details.add("Or using " + findIndexName(read, paths.get(index).getColumns()));
             }
             details.addAll(formatAccessPath(paths.get(index), listNames(read), leftNames));
         }
@@ -59,9 +63,32 @@ final class ScanPrinter {
                 read,
                 indexColumns.isEmpty()
                         ? "Full scan on " + tableName
-                        : method + " on " + tableName + " using " + findIndexName(read.table(), indexColumns),
-                details,
+                        : method + " on " + tableName + " using " + findIndexName(read, indexColumns),
+                Relations.concat(details, describeNarrowing(read, indexColumns)),
                 List.of());
+    }
+
+    /** Returns a line if the filter narrows each key of the read by the next column of its index. */
+    private static List<String> describeNarrowing(TableRead read, List<Integer> indexColumns) {
+        int position = read.findKeyPosition(indexColumns);
+        List<Integer> key =
+                position < 0 ? List.of() : read.table().listKeyOrders().get(position);
+        List<Integer> fixedColumns =
+                read.keyColumns().isEmpty() ? read.path().getEqualityColumns() : read.findLookupColumns();
+        boolean hasRange = read.keyColumns().isEmpty()
+                && read.path() instanceof AccessPath.Range range
+                && !range.isUnbounded()
+                && range.columns().size() > fixedColumns.size();
+        return !hasRange
+                        && !indexColumns.isEmpty()
+                        && fixedColumns.size() < key.size()
+                        && read.isRestricted(key.get(fixedColumns.size()))
+                ? List.of("Range: "
+                        + read.table()
+                                .columns()
+                                .get(key.get(fixedColumns.size()))
+                                .name() + ", from the filter")
+                : List.of();
     }
 
     /** Returns an operator that has the columns and the filter of {@code read}. */
@@ -85,6 +112,11 @@ final class ScanPrinter {
         List<String> keyNames = Lists.transform(path.getColumns(), names::get);
         return switch (path) {
             case AccessPath.Full _ -> List.of();
+            case AccessPath.Range range
+            when range.isUnbounded() ->
+                keyNames.size() == 1
+                        ? List.of()
+                        : List.of("Range: " + keyNames.getLast() + ", for each " + keyNames.getFirst());
             case AccessPath.Equal equal ->
                 List.of(IntStream.range(0, keyNames.size())
                         .mapToObj(index -> keyNames.get(index)
@@ -142,12 +174,13 @@ final class ScanPrinter {
                         formatList(operandNames, values));
     }
 
-    private static String findIndexName(TableDefinition table, List<Integer> columns) {
-        int position = Iterables.indexOf(table.listKeyOrders(), key -> Collections.indexOfSubList(key, columns) == 0);
+    private static String findIndexName(TableRead read, List<Integer> columns) {
+        TableDefinition table = read.table();
+        int position = read.findKeyPosition(columns);
         return position < 0
                 ? "no index"
                 : position == 0
                         ? table.primaryKeyName()
-                        : table.indexes().get(position - 1).name();
+                        : table.listCompleteIndexes().get(position - 1).name();
     }
 }

@@ -163,6 +163,19 @@ public final class Expressions {
                 : expression;
     }
 
+    /** Returns whether two conditions that cannot fail are equal apart from their types, which widening a column changes. */
+    public static boolean isSameTest(Expression left, Expression right) {
+        return eraseTypes(left).equals(eraseTypes(right));
+    }
+
+    private static Expression eraseTypes(Expression expression) {
+        return rewrite(expression, node -> switch (node) {
+            case Expression.Column column -> new Expression.Column(column.index(), SqlType.UNKNOWN);
+            case Expression.Constant constant -> new Expression.Constant(constant.value(), SqlType.UNKNOWN);
+            default -> stripRelabeling(node);
+        });
+    }
+
     /** Returns the input column whose value {@code expression} is, or -1 if it computes anything. */
     public static int findColumn(Expression expression) {
         return stripRelabeling(expression) instanceof Expression.Column column ? column.index() : -1;

@@ -43,9 +43,17 @@ final class JsonFunctions {
                 registry,
                 "->",
                 "text",
-                (Json json, String key) -> json instanceof Json.Mapping ? JsonOperations.getChild(json, key) : null);
-        defineAccessors(registry, "->", "int4", (Json json, Long index) -> JsonOperations.getElement(json, index));
-        defineAccessors(registry, "#>", "_text", JsonOperations::getDescendant);
+                (Object document, String key) -> document instanceof Jsonb jsonb && jsonb.isObject()
+                        ? findMember(jsonb, key)
+                        : parseValue(document) instanceof Json.Mapping mapping
+                                ? JsonOperations.getChild(mapping, key)
+                                : null);
+        defineAccessors(
+                registry,
+                "->",
+                "int4",
+                (Object document, Long index) -> JsonOperations.getElement(parseValue(document), index));
+        defineAccessors(registry, "#>", "_text", JsonFunctions::findDescendant);
         registry.defineVariadic(
                 "jsonb_extract_path(jsonb,text...):jsonb",
                 arguments -> extractPath(arguments) instanceof Json json ? createJsonb(json) : null);
@@ -60,8 +68,9 @@ final class JsonFunctions {
                 (Jsonb inner, Jsonb outer) -> JsonOperations.containsValue(parseValue(outer), parseValue(inner)));
         registry.define(
                 "? jsonb_exists(jsonb,text):bool",
-                (Jsonb document, String key) ->
-                        JsonOperations.collectKeys(parseValue(document)).contains(key));
+                (Jsonb document, String key) -> document.isObject()
+                        ? document.findMember(quoteKey(key)) != null
+                        : JsonOperations.collectKeys(parseValue(document)).contains(key));
         registry.define(
                 "?| jsonb_exists_any(jsonb,_text):bool",
                 (Jsonb document, Row keys) ->
@@ -87,19 +96,42 @@ final class JsonFunctions {
 
     /** Defines the operator {@code name}, and the one with an additional {@code >} that returns text. */
     private static <K> void defineAccessors(
-            FunctionRegistry registry, String name, String keyType, BiFunction<Json, K, @Nullable Json> accessor) {
+            FunctionRegistry registry, String name, String keyType, BiFunction<Object, K, @Nullable Json> accessor) {
         for (String type : TYPES) {
             registry.define(
                     name + "(" + type + "," + keyType + "):" + type,
-                    (Object document, K key) -> accessor.apply(parseValue(document), key) instanceof Json json
-                            ? createValue(json, type)
-                            : null);
+                    (Object document, K key) ->
+                            accessor.apply(document, key) instanceof Json json ? createValue(json, type) : null);
             registry.define(
                     name + ">(" + type + "," + keyType + "):text",
-                    (Object document, K key) -> accessor.apply(parseValue(document), key) instanceof Json json
-                            ? JsonText.formatUnquoted(json)
-                            : null);
+                    (Object document, K key) ->
+                            accessor.apply(document, key) instanceof Json json ? JsonText.formatUnquoted(json) : null);
         }
+    }
+
+    /** Parses only that member of {@code object}. */
+    private static @Nullable Json findMember(Jsonb object, String key) {
+        return object.findMember(quoteKey(key)) instanceof Jsonb member ? parseValue(member) : null;
+    }
+
+    private static String quoteKey(String key) {
+        return JsonText.formatJson(new Json.Scalar(key));
+    }
+
+    /** Parses only the part of {@code document} below the objects that {@code path} starts with. */
+    private static @Nullable Json findDescendant(Object document, Row path) {
+        Object current = document;
+        int depth = 0;
+        while (depth < path.getWidth()
+                && current instanceof Jsonb jsonb
+                && jsonb.isObject()
+                && path.get(depth) instanceof String key) {
+            current = jsonb.findMember(quoteKey(key));
+            depth++;
+        }
+        return current == null
+                ? null
+                : JsonOperations.getDescendant(parseValue(current), path.slice(depth, path.getWidth()));
     }
 
     private static void defineModifiers(FunctionRegistry registry) {
@@ -180,8 +212,8 @@ final class JsonFunctions {
     }
 
     private static @Nullable Json extractPath(Arguments arguments) {
-        return JsonOperations.getDescendant(
-                parseValue(arguments.getValue(0)),
+        return findDescendant(
+                arguments.getValue(0),
                 Row.of(IntStream.range(1, arguments.getCount())
                         .mapToObj(arguments::getText)
                         .toArray()));

@@ -249,8 +249,19 @@ public final class Decorrelator {
         // Equal values, such as '1 mon' and '30 days', may give different results.
         List<Expression> keys = EqualValues.appendRepresentations(correlated);
         Projection sourceKeys = context.materialize(source, keys);
-        Projection values = context.copy(new Projection(
-                Relations.createDistinct(sourceKeys.relation(), sourceKeys.columns()), sourceKeys.columns()));
+        List<Column> sourceColumns = Relations.getOutputs(source);
+        Projection copy = context.copy(new Projection(
+                Relations.createDistinct(sourceKeys.relation(), sourceKeys.columns()),
+                Relations.concat(sourceKeys.columns(), sourceColumns)));
+        Projection values =
+                new Projection(copy.relation(), List.copyOf(copy.columns().subList(0, keys.size())));
+        if (!keys.isEmpty()) {
+            context.addDomain(
+                    values.columns().getFirst(),
+                    ColumnSets.mapById(
+                            sourceColumns,
+                            copy.columns().subList(keys.size(), copy.columns().size())));
+        }
         BitSet notNullIds = RelationProperties.findNotNullColumns(left);
         List<Expression> conditions = IntStream.range(0, keys.size())
                 .mapToObj(index -> new EquiCondition(

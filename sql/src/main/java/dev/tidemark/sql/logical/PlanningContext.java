@@ -1,5 +1,6 @@
 package dev.tidemark.sql.logical;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlException;
@@ -41,6 +42,31 @@ public final class PlanningContext {
 
     /** The calls that may have side effects, by identity. A stored definition has none. */
     private final Set<FromNode.TableFunction> directCalls = Sets.newIdentityHashSet();
+
+    /** The domains of the {@link Decorrelator} and their copies, by the id of their first column. */
+    private final Map<Integer, Domain> domains = new HashMap<>();
+
+    /**
+     * The distinct values of the outer columns that a subquery reads.
+     *
+     * @param joinedId the column by which the outer rows are joined with the subquery's results
+     * @param copies by the id of an outer column, its copy in the input of the domain
+     */
+    public record Domain(int joinedId, Map<Integer, Column> copies) {}
+
+    void addDomain(Column firstColumn, Map<Integer, Column> copies) {
+        // The domain of a domain has the same columns as its copy of that one.
+        domains.putIfAbsent(firstColumn.index(), new Domain(firstColumn.index(), copies));
+    }
+
+    public boolean hasDomains() {
+        return !domains.isEmpty();
+    }
+
+    /** Returns null unless {@code firstColumn} is the first column of a domain. */
+    public @Nullable Domain findDomain(Column firstColumn) {
+        return domains.get(firstColumn.index());
+    }
 
     public Set<FromNode.TableFunction> getDirectCalls() {
         return directCalls;
@@ -119,6 +145,14 @@ public final class PlanningContext {
         checkRelation(original.relation());
         Map<Integer, Column> renaming = new HashMap<>();
         addRenaming(original.relation(), renaming);
+        renaming.forEach((id, column) -> {
+            if (domains.get(id) instanceof Domain domain) {
+                chargeSteps(domain.copies().size());
+                Map<Integer, Column> copies = Map.copyOf(
+                        Maps.transformValues(domain.copies(), copy -> renaming.getOrDefault(copy.index(), copy)));
+                domains.put(column.index(), new Domain(domain.joinedId(), copies));
+            }
+        });
         UnaryOperator<Expression> renamer = expression -> substitute(expression, renaming);
         return new Projection(
                 Relations.mapExpressions(original.relation(), renamer),

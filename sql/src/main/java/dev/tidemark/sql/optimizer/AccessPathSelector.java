@@ -1,72 +1,121 @@
 package dev.tidemark.sql.optimizer;
 
+import com.google.common.collect.Iterables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.sql.plan.Probe;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Chooses the primary key or index that reads the fewest rows for the predicates on one table. */
 final class AccessPathSelector {
-    /** The keys of several columns are all combinations of their values, so further columns are left to the filter past this count. */
-    private static final int MAX_KEY_COMBINATIONS = 10_000;
-
     private static final int MAX_SPLIT_DISJUNCTS = 16;
-    private static final int ASSUMED_ARRAY_LENGTH = 10;
-    private static final double BOUND_SELECTIVITY = 0.05;
 
-    /** A pattern in a parameter may have no prefix, so any bound is preferred to it. */
-    private static final double TEXT_PREFIX_SELECTIVITY = 0.06;
+    /** Without counts, the share of a table that a partial index or the ranges of a filter are assumed to hold. */
+    private static final double SUBSET_SELECTIVITY = 0.2;
 
-    /** Ranks a path above the same one without a further NULL test, or a further column of a row comparison. */
-    private static final double REFINEMENT_SELECTIVITY = 0.9;
+    /** A skip scan seeks each value of the first key column in every partition. */
+    private static final int MIN_SKIPPED_GROUP_SIZE = 256;
+
+    private static final int MAX_SKIPPED_GROUP_COUNT = 2048;
 
     private final Relation.Scan scan;
-    private final BitSet orderColumnIds;
+    private final TableDefinition table;
+    private final CostModel costs;
+    private final Statistics statistics;
 
+    /** The position of the column in whose order the statement needs only the first rows, or -1. */
+    private final int orderPosition;
+
+    /**
+     * The read of one key.
+     *
+     * @param restrictedColumns the positions of the columns whose predicates narrow it
+     */
+    private record Candidate(Read read, Set<Integer> restrictedColumns) {
+        /** Returns whether it is at least as good as {@code other} for any data. */
+        boolean dominates(Candidate other) {
+            return restrictedColumns.containsAll(other.restrictedColumns)
+                    && (read.isOrdered() || !other.read.isOrdered());
+        }
+
+        Candidate withRead(Read newRead) {
+            return new Candidate(newRead, restrictedColumns);
+        }
+    }
+
+    /** Creates a selector whose choices depend on the catalog alone. */
     AccessPathSelector(Relation.Scan scan) {
-        this(scan, new BitSet());
+        this(scan, CostModel.createDisabled());
     }
 
-    /** {@code orderColumnIds} are the columns in whose order the statement needs only the first rows. */
-    AccessPathSelector(Relation.Scan scan, BitSet orderColumnIds) {
+    AccessPathSelector(Relation.Scan scan, CostModel costs) {
         this.scan = scan;
-        this.orderColumnIds = orderColumnIds;
+        this.table = scan.table();
+        this.costs = costs;
+        this.statistics = table.kind() == TableKind.BASE ? costs.getStatistics() : Statistics.createDisabled();
+        this.orderPosition = Iterables.indexOf(scan.columns(), column -> costs.findRowGoal(column) != null);
     }
 
-    /** One read of the table, which finds an estimated {@code rowCount} rows and then applies {@code predicates}. */
-    record Read(AccessPath path, List<Expression> predicates, double rowCount) {}
-
-    /** Returns disjoint reads that together find the rows that satisfy {@code predicates}. There are several only for an OR over different indexes. */
+    /** Returns disjoint reads that together find the rows that satisfy {@code predicates}. There are several only for an OR. */
     List<Read> selectReads(List<Expression> predicates) {
         Read read = selectRead(predicates);
-        List<Read> best = List.of(read);
-        if (!(read.path() instanceof AccessPath.Equal) && !hasRowBound(read.path())) {
-            Optional<Expression> disjunction =
-                    predicates.stream().filter(this::canSplit).findFirst();
-            if (disjunction.isPresent()) {
-                List<Read> split = splitDisjunction(predicates, (Expression.Or) disjunction.get());
-                return sumRowCounts(split) < sumRowCounts(best) ? split : best;
-            }
+        boolean isEquality = read.path() instanceof AccessPath.Equal;
+        if (hasRowBound(read.path()) || isUniqueAccess(read.path()) || (isEquality && !statistics.isEnabled())) {
+            return List.of(read);
         }
-        return best;
+        Optional<Expression> disjunction = predicates.stream()
+                .filter(predicate -> canSplit(predicate) && !(isEquality && narrowsRead(predicate, read)))
+                .findFirst();
+        if (disjunction.isEmpty() || (read.isOrdered() && narrowsRead(disjunction.get(), read))) {
+            return List.of(read);
+        }
+        boolean isSameRange = isFilterRange(read.path()) && narrowsRead(disjunction.get(), read);
+        if (!isSameRange && (read.isOrdered() || !(read.path() instanceof AccessPath.Full))) {
+            statistics.noteAlternatives();
+        }
+        List<Read> split = splitDisjunction(predicates, (Expression.Or) disjunction.get());
+        // Each of the split reads has a narrow read set, whereas that of one range spans them all.
+        boolean prefersSplit = isSameRange
+                || (statistics.hasCounts()
+                        ? split.stream().mapToDouble(this::estimateCost).sum() < estimateCost(read)
+                        : !isEquality && sumRowCounts(split) < read.rowCount());
+        return prefersSplit ? split : List.of(read);
     }
 
     private static boolean hasRowBound(AccessPath path) {
         return path.getColumns().size() > path.getEqualityColumns().size() + 1;
+    }
+
+    private static boolean isFilterRange(AccessPath path) {
+        return path instanceof AccessPath.Range range && range.isUnbounded();
+    }
+
+    private boolean narrowsRead(Expression disjunction, Read read) {
+        return scan.getColumns(read.path().getColumns()).stream()
+                .anyMatch(column -> FilterRanges.restrictsColumn(disjunction, column.index()));
+    }
+
+    /** Returns whether each key of {@code path} selects at most one row. */
+    boolean isUniqueAccess(AccessPath path) {
+        return path instanceof AccessPath.Equal equal && table.isUniqueKey(equal.columns());
     }
 
     private boolean canSplit(Expression predicate) {
@@ -75,7 +124,8 @@ final class AccessPathSelector {
                 && !ColumnSets.readsNoColumn(or)
                 && or.operands().stream()
                         .allMatch(operand -> ColumnSets.readsNoColumn(operand)
-                                || !(selectRead(Expressions.splitConjuncts(operand))
+                                || !(new AccessPathSelector(scan)
+                                                .selectRead(Expressions.splitConjuncts(operand))
                                                 .path()
                                         instanceof AccessPath.Full));
     }
@@ -94,194 +144,188 @@ final class AccessPathSelector {
             conjuncts.addAll(position, Relations.concat(exclusions, Expressions.splitConjuncts(disjunct)));
             Read read = selectRead(conjuncts);
             // In "$1 IS NULL OR id = $1" the first read is skipped, at no cost, whenever the statement is selective.
-            reads.add(ColumnSets.readsNoColumn(disjunct) ? new Read(read.path(), read.predicates(), 0) : read);
+            reads.add(ColumnSets.readsNoColumn(disjunct) ? read.withRowCount(0) : read);
             exclusions.add(Predicates.createIsNotTrue(disjunct));
         }
         return reads;
     }
 
-    /** Returns the best single read. */
+    /** Returns the best single read. A list of unique keys always is. */
     Read selectRead(List<Expression> predicates) {
-        List<Restriction> restrictions = Restriction.deriveAll(predicates);
-        List<List<Integer>> keys = scan.table().listKeys();
-        List<List<Integer>> keyOrders = scan.table().listKeyOrders();
-        Read best = new Read(new AccessPath.Full(), predicates, CostModel.TABLE_ROW_COUNT);
-        for (int index = 0; index < keys.size(); index++) {
-            for (Read candidate : Arrays.asList(
-                    matchEqualities(keys.get(index), restrictions, predicates),
-                    matchRange(keys.get(index), keyOrders.get(index), restrictions, predicates))) {
-                if (candidate != null && candidate.rowCount() < best.rowCount()) {
-                    best = candidate;
-                }
+        List<Candidate> candidates = listCandidates(predicates);
+        Optional<Read> byUniqueKey = candidates.stream()
+                .map(Candidate::read)
+                .filter(read -> isUniqueAccess(read.path()))
+                .min(Comparator.comparingDouble(Read::rowCount));
+        if (byUniqueKey.isPresent()) {
+            return byUniqueKey.get();
+        }
+        // The sort is stable, so ties go to the older index.
+        candidates.sort(Comparator.comparingDouble(candidate -> candidate.read().rowCount()));
+        if (!statistics.isEnabled()) {
+            return selectWithoutCounts(candidates);
+        }
+        List<Candidate> alternatives = new ArrayList<>();
+        for (Candidate candidate : candidates) {
+            if (alternatives.stream().noneMatch(other -> other.dominates(candidate))) {
+                alternatives.removeIf(candidate::dominates);
+                alternatives.add(candidate);
             }
         }
-        return best;
-    }
-
-    private @Nullable Read matchEqualities(
-            List<Integer> key, List<Restriction> restrictions, List<Expression> predicates) {
-        List<Expression> candidates = new ArrayList<>();
-        double keyCount = 1;
-        for (Column column : scan.getColumns(key)) {
-            Restriction equality = findEquality(restrictions, column);
-            if (equality == null
-                    || (keyCount > 1
-                            && countValues(equality) > 1
-                            && keyCount * countValues(equality) > MAX_KEY_COMBINATIONS)) {
-                break;
-            }
-            candidates.add(createCandidates(equality));
-            keyCount *= countValues(equality);
+        if (alternatives.size() > 1) {
+            statistics.noteAlternatives();
         }
-        double rowCount = keyCount * CostModel.estimateRowsPerKey(scan.table(), key, candidates.size());
-        // A list of keys is preferred to a scan however long it is, because the table may be far larger than assumed.
-        return candidates.isEmpty()
-                ? null
-                : new Read(
-                        new AccessPath.Equal(List.copyOf(key.subList(0, candidates.size())), candidates),
-                        predicates,
-                        Math.min(rowCount, CostModel.TABLE_ROW_COUNT * BOUND_SELECTIVITY / 2));
-    }
-
-    /** Fixes as many leading columns of {@code key} as have a single value, and bounds the following ones of {@code keyOrder}. */
-    private @Nullable Read matchRange(
-            List<Integer> key, List<Integer> keyOrder, List<Restriction> restrictions, List<Expression> predicates) {
-        List<Expression> prefix = new ArrayList<>();
-        List<Integer> nullTestedColumns = new ArrayList<>();
-        for (int position : key) {
-            Column column = scan.columns().get(position);
-            if (findEquality(restrictions, column) instanceof Restriction.OneOf oneOf && countValues(oneOf) == 1) {
-                prefix.add(oneOf.values().getFirst());
-            } else if (findRestriction(restrictions, column, Restriction.NotDistinct.class)
-                    instanceof Restriction.NotDistinct test) {
-                prefix.add(test.value());
-                nullTestedColumns.add(position);
-            } else {
-                break;
-            }
+        double tableRowCount = costs.estimateTableRows(table);
+        List<Candidate> measured = alternatives.stream()
+                .map(candidate -> measureCandidate(candidate, tableRowCount))
+                .toList();
+        if (!statistics.hasCounts()) {
+            return selectWithoutCounts(alternatives);
         }
-        List<Column> following = scan.getColumns(keyOrder.subList(prefix.size(), keyOrder.size()));
-        AccessPath.Bound lower = findBound(predicates, following, true);
-        AccessPath.Bound upper = findBound(predicates, following, false);
-        Restriction.TextPrefix text = following.isEmpty()
-                ? null
-                : findRestriction(restrictions, following.getFirst(), Restriction.TextPrefix.class);
-        int boundedCount = Math.max(Math.max(countColumns(lower), countColumns(upper)), text == null ? 0 : 1);
-        if (boundedCount == 0
-                && (nullTestedColumns.isEmpty()
-                        || (nullTestedColumns.size() == prefix.size() && prefersOrderedScan(following)))) {
-            return null;
-        }
-        double rowCount = estimateRowsPerPrefix(key, prefix.size(), nullTestedColumns)
-                * estimateSelectivity(lower)
-                * estimateSelectivity(upper)
-                * (text == null ? 1 : TEXT_PREFIX_SELECTIVITY);
-        return new Read(
-                new AccessPath.Range(
-                        List.copyOf(keyOrder.subList(0, prefix.size() + boundedCount)),
-                        prefix,
-                        lower,
-                        upper,
-                        text == null ? null : text.test().arguments().getLast()),
-                // Unlike LIKE, the test cannot fail, so no row outside the path reaches a predicate that can.
-                text == null
-                        ? predicates
-                        : Relations.removeDuplicates(Relations.concat(List.of(text.test()), predicates)),
-                Math.max(2, rowCount));
+        double matchCount = estimateMatchCount(measured, predicates, tableRowCount);
+        return measured.stream()
+                .map(Candidate::read)
+                .map(read -> new Read(read.path(), read.predicates(), read.rowCount(), matchCount, read.isOrdered()))
+                .min(Comparator.comparingDouble(this::estimateCost))
+                .orElseThrow();
     }
 
-    /** A test such as {@code deleted_at IS NULL} may hold for most rows, so an index that yields the requested order is safer. */
-    private boolean prefersOrderedScan(List<Column> followingColumns) {
-        return (followingColumns.isEmpty()
-                        || !orderColumnIds.get(followingColumns.getFirst().index()))
-                && scan.table().listKeys().stream()
-                        .anyMatch(key -> !key.isEmpty()
-                                && orderColumnIds.get(
-                                        scan.columns().get(key.getFirst()).index()));
-    }
-
-    private double estimateRowsPerPrefix(List<Integer> key, int prefixLength, List<Integer> nullTestedColumns) {
-        int equalityCount = prefixLength - nullTestedColumns.size();
-        List<Integer> reorderedKey = Relations.concat(
-                key.stream().filter(Predicate.not(nullTestedColumns::contains)).toList(), nullTestedColumns);
-        double rowCount = CostModel.estimateRowsPerKey(scan.table(), reorderedKey, equalityCount);
-        if (nullTestedColumns.isEmpty()) {
-            return rowCount;
-        }
-        return equalityCount == 0 ? rowCount * CostModel.FILTER_SELECTIVITY : rowCount * REFINEMENT_SELECTIVITY;
-    }
-
-    private static double estimateSelectivity(AccessPath.@Nullable Bound bound) {
-        return bound == null ? 1 : BOUND_SELECTIVITY * Math.pow(REFINEMENT_SELECTIVITY, countColumns(bound) - 1);
-    }
-
-    private static int countColumns(AccessPath.@Nullable Bound bound) {
-        return bound == null ? 0 : bound.listValues().size();
-    }
-
-    static boolean isEquality(Restriction restriction) {
-        return restriction instanceof Restriction.OneOf || restriction instanceof Restriction.InArray;
-    }
-
-    private static @Nullable Restriction findEquality(List<Restriction> restrictions, Column column) {
-        return restrictions.stream()
-                .filter(restriction -> restriction.column().equals(column) && isEquality(restriction))
-                .min(Comparator.comparingInt(AccessPathSelector::countValues))
-                .orElse(null);
-    }
-
-    private static <T extends Restriction> @Nullable T findRestriction(
-            List<Restriction> restrictions, Column column, Class<T> kind) {
-        return restrictions.stream()
-                .filter(restriction -> restriction.column().equals(column) && kind.isInstance(restriction))
-                .map(kind::cast)
+    /** A test such as {@code deleted_at IS NULL} may hold for most rows, so a read that yields the requested order is safer. */
+    private static Read selectWithoutCounts(List<Candidate> candidates) {
+        boolean hasOrderedRead =
+                candidates.stream().anyMatch(candidate -> candidate.read().isOrdered());
+        return candidates.stream()
+                .map(Candidate::read)
+                .filter(read -> read.isOrdered()
+                        || !hasOrderedRead
+                        || read.rowCount() < CostModel.TABLE_ROW_COUNT * SUBSET_SELECTIVITY)
                 .findFirst()
-                .orElse(null);
+                .orElseThrow();
     }
 
-    /** Returns the bound of the most leading {@code columns}. A row comparison has the form {@code a >= 1 AND (a > 1 OR b > 2)}. */
-    private static AccessPath.@Nullable Bound findBound(
-            List<Expression> predicates, List<Column> columns, boolean isLower) {
-        AccessPath.Bound best = null;
-        for (Expression predicate : columns.isEmpty() ? List.<Expression>of() : predicates) {
-            if (Restriction.match(predicate)
-                            instanceof Restriction.Bound(Column column, AccessPath.Bound bound, boolean lower)
-                    && column.equals(columns.getFirst())
-                    && lower == isLower) {
-                AccessPath.Bound refined = bound.inclusive() ? refineBound(bound, predicates, columns, isLower) : bound;
-                best = countColumns(refined) > countColumns(best) ? refined : best;
+    private double estimateCost(Read read) {
+        return read.isOrdered() && costs.findRowGoal(scan.columns().get(orderPosition)) instanceof Double goal
+                ? read.rowCount() * CostModel.estimateReadShare(goal, read.matchCount())
+                : read.rowCount();
+    }
+
+    /** Returns at least the full scan. */
+    private List<Candidate> listCandidates(List<Expression> predicates) {
+        KeyMatcher matcher = new KeyMatcher(scan, predicates);
+        List<List<Integer>> keys = table.listKeys();
+        List<List<Integer>> keyOrders = table.listKeyOrders();
+        List<TableDefinition.Index> indexes = table.listCompleteIndexes();
+        List<Candidate> candidates = new ArrayList<>();
+        for (int position = 0; position < keys.size(); position++) {
+            List<Integer> key = keys.get(position);
+            List<Integer> keyOrder = keyOrders.get(position);
+            List<Integer> conditionColumns =
+                    position == 0 ? List.of() : indexes.get(position - 1).listSatisfiedColumns();
+            List<Read> reads = Stream.of(matcher.matchEqualities(key), matcher.matchRange(key, keyOrder))
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (reads.isEmpty()
+                    && statistics.isEnabled()
+                    && (!conditionColumns.isEmpty() || matcher.restrictsColumn(key.getFirst()))) {
+                AccessPath path = new AccessPath.Range(List.of(key.getFirst()), List.of(), null, null);
+                reads = List.of(new Read(path, predicates, CostModel.TABLE_ROW_COUNT * SUBSET_SELECTIVITY));
+            }
+            reads.forEach(read -> candidates.add(createCandidate(read, key, keyOrder, conditionColumns, matcher)));
+        }
+        if (statistics.isEnabled()
+                && candidates.stream()
+                        .allMatch(candidate ->
+                                candidate.read().path().getEqualityColumns().isEmpty())) {
+            keys.stream()
+                    .filter(key -> key.size() > 1
+                            && keys.stream().noneMatch(other -> other.getFirst().equals(key.get(1))))
+                    .forEach(key -> addSkipScan(List.copyOf(key.subList(0, 2)), predicates, matcher, candidates));
+        }
+        boolean isOrdered = keys.stream().anyMatch(key -> !key.isEmpty() && key.getFirst() == orderPosition);
+        candidates.add(new Candidate(
+                new Read(
+                        new AccessPath.Full(),
+                        predicates,
+                        CostModel.TABLE_ROW_COUNT,
+                        CostModel.TABLE_ROW_COUNT,
+                        isOrdered),
+                Set.of()));
+        return candidates;
+    }
+
+    /** Adds the read of one range of the second of {@code columns} for each value of the first, if it has few values. */
+    private void addSkipScan(
+            List<Integer> columns, List<Expression> predicates, KeyMatcher matcher, List<Candidate> candidates) {
+        boolean isRestricted = matcher.restrictsColumn(columns.getLast());
+        boolean isOrdered = columns.getLast() == orderPosition;
+        if (matcher.restrictsColumn(columns.getFirst())
+                || !(isRestricted || isOrdered)
+                || !table.hasCompleteKey(columns)) {
+            return;
+        }
+        statistics.noteAlternatives();
+        double tableRowCount = costs.estimateTableRows(table);
+        if (statistics.findCount(new Probe.RowsPerKey(table.id(), columns.subList(0, 1))) instanceof Double groupSize
+                && groupSize >= Math.max(MIN_SKIPPED_GROUP_SIZE, tableRowCount / MAX_SKIPPED_GROUP_COUNT)) {
+            AccessPath path = new AccessPath.Range(columns, List.of(), null, null);
+            double rowCount = CostModel.TABLE_ROW_COUNT * SUBSET_SELECTIVITY;
+            candidates.add(new Candidate(
+                    new Read(path, predicates, rowCount, rowCount, isOrdered),
+                    isRestricted ? Set.of(columns.getLast()) : Set.of()));
+        }
+    }
+
+    private Candidate createCandidate(
+            Read read, List<Integer> key, List<Integer> keyOrder, List<Integer> conditionColumns, KeyMatcher matcher) {
+        int fixedCount = read.path().getEqualityColumns().size();
+        Set<Integer> restrictedColumns = new HashSet<>(conditionColumns);
+        restrictedColumns.addAll(keyOrder.stream().limit(fixedCount).toList());
+        key.stream().skip(fixedCount).limit(1).filter(matcher::restrictsColumn).forEach(restrictedColumns::add);
+        restrictedColumns.addAll(read.path().getColumns().stream()
+                .filter(matcher::restrictsColumn)
+                .toList());
+        boolean isOrdered = keyOrder.stream().limit(fixedCount + 1).anyMatch(column -> column == orderPosition);
+        return new Candidate(
+                new Read(read.path(), read.predicates(), read.rowCount(), read.rowCount(), isOrdered),
+                restrictedColumns);
+    }
+
+    /** A path that was not measured counts as the whole table, so an index that is created during a transaction changes no plan. */
+    private Candidate measureCandidate(Candidate candidate, double tableRowCount) {
+        Read read = candidate.read();
+        if (candidate.restrictedColumns().isEmpty()) {
+            return candidate.withRead(read.withRowCount(tableRowCount));
+        }
+        BitSet restrictedIds = ColumnSets.collectIds(scan.getColumns(List.copyOf(candidate.restrictedColumns())));
+        Map<Integer, Expression> positions =
+                ColumnSets.mapById(scan.columns(), LinearPlan.createColumns(table.getColumnTypes()));
+        List<Expression> filter = read.predicates().stream()
+                .filter(predicate -> ColumnSets.readsAny(predicate, restrictedIds)
+                        && ColumnSets.readsOnly(predicate, restrictedIds)
+                        && !LinearPlan.canFail(predicate))
+                .map(predicate -> ColumnSets.substituteColumns(predicate, positions))
+                .toList();
+        Double rowCount =
+                statistics.findCount(new Probe.RowCount(table.id(), read.path(), Expressions.combineConjuncts(filter)));
+        return candidate.withRead(
+                read.withRowCount(Math.min(tableRowCount, Objects.requireNonNullElse(rowCount, tableRowCount))));
+    }
+
+    /** Assumes that the predicates on different columns are independent. */
+    private double estimateMatchCount(List<Candidate> measured, List<Expression> predicates, double tableRowCount) {
+        Set<Integer> countedColumns = new HashSet<>();
+        double matchCount = tableRowCount;
+        for (Candidate candidate : measured.stream()
+                .sorted(Comparator.comparingDouble(other -> other.read().rowCount()))
+                .toList()) {
+            if (Collections.disjoint(countedColumns, candidate.restrictedColumns())) {
+                matchCount *= candidate.read().rowCount() / tableRowCount;
+                countedColumns.addAll(candidate.restrictedColumns());
             }
         }
-        return best;
-    }
-
-    private static AccessPath.Bound refineBound(
-            AccessPath.Bound bound, List<Expression> predicates, List<Column> columns, boolean isLower) {
-        Restriction strict =
-                new Restriction.Bound(columns.getFirst(), new AccessPath.Bound(bound.value(), false), isLower);
-        for (Expression predicate : predicates) {
-            if (predicate instanceof Expression.Or or
-                    && or.operands().size() == 2
-                    && strict.equals(Restriction.match(or.operands().getFirst()))
-                    && !LinearPlan.canFail(or)) {
-                List<Expression> tieBreakers =
-                        Expressions.splitConjuncts(or.operands().getLast());
-                return new AccessPath.Bound(
-                        bound.value(), true, findBound(tieBreakers, columns.subList(1, columns.size()), isLower));
-            }
-        }
-        return bound;
-    }
-
-    private static int countValues(Restriction equality) {
-        return equality instanceof Restriction.OneOf oneOf ? oneOf.values().size() : ASSUMED_ARRAY_LENGTH;
-    }
-
-    static Expression createCandidates(Restriction equality) {
-        return equality instanceof Restriction.InArray inArray
-                ? inArray.array()
-                : ConstantFolder.foldConstants(new Expression.Tuple(
-                        ((Restriction.OneOf) equality).values(),
-                        equality.column().type().toArrayType()));
+        BitSet countedIds = ColumnSets.collectIds(scan.getColumns(List.copyOf(countedColumns)));
+        boolean hasOtherPredicates =
+                predicates.stream().anyMatch(predicate -> !ColumnSets.readsOnly(predicate, countedIds));
+        return Math.max(1, hasOtherPredicates ? matchCount * CostModel.FILTER_SELECTIVITY : matchCount);
     }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.Relation;
 import java.util.BitSet;
@@ -15,6 +16,11 @@ import java.util.List;
  */
 final class CatchKeys {
     private final BitSet ids = new BitSet();
+
+    /** Makes the input that has {@code columns} come first for another reason. */
+    void addColumns(List<Expression.Column> columns) {
+        ids.or(ColumnSets.collectIds(columns));
+    }
 
     boolean intersects(BitSet columnIds) {
         return ids.intersects(columnIds);

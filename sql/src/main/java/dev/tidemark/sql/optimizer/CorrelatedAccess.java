@@ -43,7 +43,7 @@ public record CorrelatedAccess(
                 || Relations.concat(right.conjuncts(), right.outputs()).stream().anyMatch(LinearPlan::canFail)) {
             return null;
         }
-        TableDefinition table = catalog.getTable(scan.tableId());
+        TableDefinition table = catalog.getTable(scan.tableId()).selectIndexes(right.conjuncts());
         List<Integer> keyColumns = join.keys().stream()
                 .map(key -> Expressions.findColumn(right.outputs().get(key.rightColumn())))
                 .toList();
@@ -105,11 +105,10 @@ public record CorrelatedAccess(
             AccessPathSelector selector = new AccessPathSelector(new Relation.Scan(
                     table,
                     Lists.transform(LinearPlan.createColumns(right.source().types()), Column.class::cast)));
-            AccessPathSelector.Read byKeys = selector.selectRead(keyPredicates);
+            Read byKeys = selector.selectRead(keyPredicates);
             List<Expression> predicates =
                     Relations.concat(Relations.mapAll(conditions, this::toPredicate), keyPredicates);
-            List<AccessPath> splitPaths =
-                    Lists.transform(selector.selectReads(predicates), AccessPathSelector.Read::path);
+            List<AccessPath> splitPaths = Lists.transform(selector.selectReads(predicates), Read::path);
             boolean canSplit =
                     !refinesKeys && !splitPaths.contains(byKeys.path()) && !splitPaths.contains(new AccessPath.Full());
             List<AccessPath> paths = canSplit

@@ -6,6 +6,7 @@ import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.function.UnaryOperator;
  */
 final class JoinGraph {
     private final PlanningContext context;
+    private final boolean startsWithSubqueries;
     private final List<Leaf> leaves = new ArrayList<>();
     private final List<Relation.Extend> extensions = new ArrayList<>();
     private List<Expression> predicates = new ArrayList<>();
@@ -31,8 +33,14 @@ final class JoinGraph {
      */
     record Leaf(JoinKind kind, Relation relation, List<Expression> conditions) {}
 
-    JoinGraph(PlanningContext context, Relation relation, List<Expression> outerPredicates) {
+    /** If {@code startsWithSubqueries}, an uncorrelated subquery that an OR reads may come first, so that its value gives an access path. */
+    JoinGraph(
+            PlanningContext context,
+            Relation relation,
+            List<Expression> outerPredicates,
+            boolean startsWithSubqueries) {
         this.context = context;
+        this.startsWithSubqueries = startsWithSubqueries;
         addPredicates(outerPredicates);
         addRelation(relation);
         if (leaves.stream().noneMatch(leaf -> leaf.kind() == JoinKind.INNER)) {
@@ -95,10 +103,28 @@ final class JoinGraph {
                 addRelation(join.left());
             }
             case LEFT, SEMI, ANTI -> {
-                leaves.add(new Leaf(join.kind(), join.right(), normalizeAll(join.conditions())));
+                leaves.add(
+                        isSubqueryOfDisjunction(join)
+                                ? new Leaf(
+                                        JoinKind.INNER,
+                                        new Relation.Join(JoinKind.LEFT, Relation.UNIT, join.right(), List.of()),
+                                        List.of())
+                                : new Leaf(join.kind(), join.right(), normalizeAll(join.conditions())));
                 addRelation(join.left());
             }
         }
+    }
+
+    private boolean isSubqueryOfDisjunction(Relation.Join join) {
+        if (!startsWithSubqueries
+                || join.kind() != JoinKind.LEFT
+                || !join.conditions().isEmpty()
+                || !RelationProperties.dependsOnTables(join.left())) {
+            return false;
+        }
+        BitSet rightIds = Relations.getOutputIds(join.right());
+        return predicates.stream()
+                .anyMatch(predicate -> predicate instanceof Expression.Or && ColumnSets.readsAny(predicate, rightIds));
     }
 
     private Relation.Join reduceOuterJoin(Relation.Join join) {

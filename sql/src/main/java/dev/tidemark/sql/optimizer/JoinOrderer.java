@@ -13,6 +13,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ final class JoinOrderer {
     private final JoinGraph graph;
     private final Optimizer optimizer;
     private final CatchKeys catchKeys;
+    private final CostModel costs;
     private final EquivalenceClasses equivalences = new EquivalenceClasses();
     private final List<Expression> unplacedPredicates = new ArrayList<>();
     private final Map<Column, List<Expression>> restrictionsByColumn = new LinkedHashMap<>();
@@ -48,6 +50,7 @@ final class JoinOrderer {
         this.context = context;
         this.graph = graph;
         this.optimizer = optimizer;
+        this.costs = optimizer.getCosts();
     }
 
     /** An optimized leaf. */
@@ -69,19 +72,104 @@ final class JoinOrderer {
                 leaves,
                 leaf -> leaf.kind() == JoinKind.INNER && catchKeys.intersects(Relations.getOutputIds(leaf.relation())));
         List<Expression> predicates = graph.getPredicates();
+        Column orderColumn = leaves.stream()
+                .flatMap(leaf -> Relations.getOutputs(leaf.relation()).stream())
+                .filter(column -> costs.findRowGoal(column) != null)
+                .findFirst()
+                .orElse(null);
+        Double rowGoal = orderColumn == null ? null : costs.findRowGoal(orderColumn);
+        if (orderColumn != null) {
+            costs.setRowGoal(orderColumn, null);
+        }
         List<Input> inputs =
                 leaves.stream().map(leaf -> optimizeInput(leaf, predicates)).toList();
-        Tree best = (keyedIndex < 0 ? inputs.stream() : Stream.of(inputs.get(keyedIndex)))
+        List<Input> drivers = (keyedIndex < 0 ? inputs.stream() : Stream.of(inputs.get(keyedIndex)))
                 .map(this::findDriver)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingDouble(input -> input.estimate().getTotal()))
                 .limit(MAX_START_COUNT)
+                .toList();
+        drivers = selectDrivers(drivers, inputs.size());
+        Tree best = drivers.stream()
                 .map(first -> buildTree(first, inputs))
                 .min(Comparator.comparingDouble(tree -> tree.estimate().getTotal()))
                 .orElseThrow();
+        if (orderColumn != null && rowGoal != null) {
+            best = considerOrderedStart(best, drivers, inputs, orderColumn, rowGoal);
+        }
         Verify.verify(
                 best.pendingPredicates().isEmpty(), "predicates read undefined columns: %s", best.pendingPredicates());
         return graph.addComputedColumns(best.relation());
+    }
+
+    /**
+     * Returns the inputs that may come first, and notes if the counts decide among them. A statement that lists unique keys
+     * starts with them, unless a further join could multiply its rows before an input that has a selective path of its own.
+     */
+    private List<Input> selectDrivers(List<Input> drivers, int inputCount) {
+        if (drivers.size() < 2 || !costs.getStatistics().isEnabled()) {
+            return drivers;
+        }
+        List<Input> bounded =
+                drivers.stream().filter(driver -> isBounded(driver.relation())).toList();
+        boolean listsKeys = bounded.stream().anyMatch(driver -> RelationProperties.dependsOnTables(driver.relation()));
+        boolean hasOtherPath = drivers.stream()
+                .anyMatch(driver -> !isBounded(driver.relation())
+                        && (!listsKeys
+                                || inputCount == 2
+                                || restrictionsByColumn.keySet().stream()
+                                        .anyMatch(column -> driver.ids().get(column.index())))
+                        && ScanSelection.match(driver.relation()) instanceof ScanSelection selection
+                        && !(selection.selectAssumedPath() instanceof AccessPath.Full));
+        if (bounded.isEmpty() || (hasOtherPath && (!listsKeys || inputCount > 2))) {
+            costs.getStatistics().noteAlternatives();
+            return drivers;
+        }
+        return listsKeys && inputCount == 2 && hasOtherPath ? bounded : drivers;
+    }
+
+    /** Returns whether the statement itself lists the rows of {@code relation}, or their unique keys. */
+    private static boolean isBounded(Relation relation) {
+        return ScanSelection.match(relation) instanceof ScanSelection selection
+                ? selection.listsUniqueKeys()
+                : !(relation instanceof Relation.Scan)
+                        && Relations.getInputs(relation).stream().allMatch(JoinOrderer::isBounded);
+    }
+
+    /** Returns the tree that starts with a read in the order of {@code orderColumn} if its first rows cost less than all of {@code best}. */
+    private Tree considerOrderedStart(
+            Tree best, List<Input> drivers, List<Input> inputs, Column orderColumn, double rowGoal) {
+        costs.setRowGoal(orderColumn, rowGoal);
+        Input first = Iterables.find(
+                drivers,
+                driver -> driver.kind() == JoinKind.INNER && driver.ids().get(orderColumn.index()),
+                null);
+        if (first != null && ScanSelection.match(first.relation()) instanceof ScanSelection selection) {
+            Read read = new AccessPathSelector(selection.scan(), costs).selectRead(selection.predicates());
+            if (!costs.getStatistics().hasCounts()) {
+                return best;
+            }
+            if (read.isOrdered()) {
+                Input ordered = new Input(
+                        first.kind(),
+                        first.relation(),
+                        first.ids(),
+                        first.conditions(),
+                        new CostModel.Estimate(read.matchCount(), read.rowCount()));
+                Tree tree = buildTree(
+                        ordered,
+                        inputs.stream().filter(input -> !input.equals(first)).toList());
+                // Plans without a LIMIT differ in their estimates of the same result.
+                double rowCount = Math.max(1, best.estimate().rowCount());
+                if (tree.estimate().getTotal() * CostModel.estimateReadShare(rowGoal, rowCount)
+                        < best.estimate().getTotal()) {
+                    costs.setRowGoal(orderColumn, rowGoal * Math.max(1, read.matchCount() / rowCount));
+                    return tree;
+                }
+            }
+        }
+        costs.setRowGoal(orderColumn, null);
+        return best;
     }
 
     private void classifyPredicates() {
@@ -107,10 +195,23 @@ final class JoinOrderer {
         BitSet ids = Relations.getOutputIds(leaf.relation());
         List<Expression> conditions = new ArrayList<>(leaf.conditions());
         catchKeys.traceConditions(leaf.kind() == JoinKind.INNER ? predicates : conditions, ids);
-        Relation relation = leaf.kind() == JoinKind.INNER
-                ? optimizer.optimizeLeaf(leaf.relation(), takeInnerPredicates(ids))
-                : optimizer.optimize(leaf.relation(), takeConditions(conditions, ids));
-        return new Input(leaf.kind(), relation, ids, conditions, CostModel.estimate(relation));
+        boolean isInner = leaf.kind() == JoinKind.INNER;
+        List<Expression> ownPredicates = isInner ? takeInnerPredicates(ids) : takeConditions(conditions, ids);
+        if (costs.getStatistics().isEnabled()) {
+            List<Column> keys = (isInner ? predicates : conditions)
+                    .stream()
+                            .map(condition -> EquiCondition.match(condition, ids))
+                            .filter(key -> key != null && !key.nullsMatch() && key.inner() instanceof Column)
+                            .map(key -> (Column) key.inner())
+                            .toList();
+            ownPredicates = Relations.concat(ownPredicates, PartialIndexes.deriveNullTests(leaf.relation(), keys));
+        }
+        Relation relation = isInner
+                ? optimizer.optimizeLeaf(leaf.relation(), ownPredicates)
+                : optimizer
+                        .getGroupLimits()
+                        .limitJoinInput(leaf.kind(), optimizer.optimize(leaf.relation(), ownPredicates), conditions);
+        return new Input(leaf.kind(), relation, ids, conditions, costs.estimate(relation));
     }
 
     /** Returns what holds for the inner input with the columns {@code ids}: its own predicates, and those that equalities imply. */
@@ -258,7 +359,7 @@ final class JoinOrderer {
         return new Tree(
                 isInner ? join : Relations.createFilter(join, ready),
                 ids,
-                CostModel.estimateJoin(join, input.ids(), tree.estimate(), input.estimate()),
+                costs.estimateJoin(join, input.ids(), tree.estimate(), input.estimate()),
                 pending);
     }
 

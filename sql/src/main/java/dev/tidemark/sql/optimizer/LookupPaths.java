@@ -34,7 +34,7 @@ public final class LookupPaths {
                     && isSingleSafeValue(equality.values())
                     && !columns.contains(equality.column().index())) {
                 columns.add(equality.column().index());
-                candidates.add(AccessPathSelector.createCandidates(equality));
+                candidates.add(KeyMatcher.createCandidates(equality));
             }
         }
         // Another index could leave out one of the key columns.

@@ -21,6 +21,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +38,11 @@ final class PlanEmitter {
 
     private final PlanningContext context;
 
-    /** The columns in whose order an operator above their scan needs only the first rows. */
-    private final BitSet orderColumnIds = new BitSet();
+    private final CostModel costs;
 
-    PlanEmitter(PlanningContext context) {
+    PlanEmitter(PlanningContext context, CostModel costs) {
         this.context = context;
+        this.costs = costs;
     }
 
     /** A plan, and the value of each column id as an expression over its output. Projections stay pending here until an operator needs them. */
@@ -124,7 +125,7 @@ final class PlanEmitter {
 
     private Emitted emitScan(Relation.Scan scan, List<Expression> predicates) {
         Emitted layout = Emitted.of(UNIT, scan.columns());
-        List<Plan> reads = new AccessPathSelector(scan, orderColumnIds)
+        List<Plan> reads = new AccessPathSelector(scan, costs)
                 .selectReads(predicates).stream()
                         .map(read -> createScanPlan(
                                 scan.table(), read.path(), resolveConjunction(layout, read.predicates())))
@@ -192,6 +193,11 @@ final class PlanEmitter {
                 residual.add(condition);
             }
         }
+        if (costs.prefersOwnPath(join)) {
+            // No index serves a computed key.
+            keys.replaceAll(key -> new EquiCondition(
+                    new Expression.Coalesce(List.of(key.inner()), key.inner().type()), key.outer(), key.nullsMatch()));
+        }
         List<Expression> leftKeys = keys.stream().map(EquiCondition::outer).toList();
         List<Expression> rightKeys = keys.stream().map(EquiCondition::inner).toList();
         BitSet inputIds = addIds(
@@ -226,12 +232,7 @@ final class PlanEmitter {
                 aggregate.keys(),
                 selectElements(aggregate.columns(), positions),
                 selectElements(aggregate.calls(), positions));
-        if (pruned.keys().isEmpty()) {
-            pruned.calls().stream()
-                    .filter(call ->
-                            call.function().equals("min") || call.function().equals("max"))
-                    .forEach(call -> orderColumnIds.or(ColumnSets.collectIds(call.arguments())));
-        }
+
         Emitted input = emitRelation(pruned.input(), Relations.collectOwnIds(pruned));
         List<AggregateCall> calls = pruned.calls().stream()
                 .map(call -> AggregateCall.mapCall(call, expression -> resolveColumns(input, expression)))
@@ -243,14 +244,18 @@ final class PlanEmitter {
 
     private Emitted emitTopK(Relation.TopK topK, BitSet neededIds) {
         List<Expression> sortKeys = AggregateCall.getSortKeys(topK.order());
-        if (topK.groupColumns().isEmpty() && topK.limit() != null && !sortKeys.isEmpty()) {
-            orderColumnIds.or(Expressions.collectColumns(sortKeys.getFirst()));
-        }
+
         List<Column> columns = findNeededOutputs(
                 topK.input(),
                 addIds(
                         addIds(neededIds, topK.groupColumns()),
                         sortKeys.stream().filter(Column.class::isInstance).toList()));
+        if (costs.getStatistics().isEnabled()) {
+            // The columns break ties, so their order must not follow the join order.
+            columns = columns.stream()
+                    .sorted(Comparator.comparingInt(Column::index))
+                    .toList();
+        }
         List<Expression> outputs = Relations.removeDuplicates(Relations.concat(columns, sortKeys));
         List<SortKey> order = topK.order().stream()
                 .map(ordering ->

@@ -42,6 +42,10 @@ sealed interface Restriction {
 
     /** Returns the equality or bound that is equivalent to {@code predicate}, or null. */
     static @Nullable Restriction match(Expression predicate) {
+        Expression operand = predicate instanceof Expression.Not not ? not.operand() : predicate;
+        if (operand instanceof Column column) {
+            return new OneOf(column, List.of(predicate instanceof Column ? Expressions.TRUE : Expressions.FALSE));
+        }
         if (predicate instanceof Comparison comparison) {
             Restriction restriction =
                     matchComparison(comparison.operator(), comparison.left(), comparison.right(), false);
@@ -88,15 +92,18 @@ sealed interface Restriction {
         };
     }
 
+    /** Returns a restriction that {@code predicate} implies, or null. */
+    static @Nullable Restriction matchWeakly(Expression predicate) {
+        return match(predicate) instanceof Restriction restriction ? restriction : deriveWeakRestriction(predicate);
+    }
+
     /** Returns restrictions that every row satisfies for which all {@code predicates} are true. */
     static List<Restriction> deriveAll(List<Expression> predicates) {
         List<Restriction> restrictions = new ArrayList<>();
         for (Expression predicate : predicates) {
-            if (match(predicate) instanceof Restriction restriction) {
-                restrictions.add(restriction);
-            } else if (predicate instanceof Expression.Or or) {
+            if (predicate instanceof Expression.Or or) {
                 restrictions.addAll(deriveFromDisjuncts(or.operands()));
-            } else if (deriveWeakRestriction(predicate) instanceof Restriction restriction) {
+            } else if (matchWeakly(predicate) instanceof Restriction restriction) {
                 restrictions.add(restriction);
             }
         }

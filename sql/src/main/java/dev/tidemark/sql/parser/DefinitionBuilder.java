@@ -259,7 +259,7 @@ final class DefinitionBuilder {
         if (method != null && !method.equals("btree") && !method.equals("hash")) {
             throw SqlException.createUnsupported("index method \"" + method + "\"");
         }
-        List<String> columnNames = new ArrayList<>();
+        List<Definition.IndexKey> keys = new ArrayList<>();
         for (SqlParser.IndexItemContext item : context.indexItem()) {
             if (item.operatorClass != null
                     && !item.operatorClass.getText().matches("(?i)(text|varchar|bpchar)_(pattern_)?ops")) {
@@ -269,14 +269,16 @@ final class DefinitionBuilder {
                     instanceof ExpressionNode.ColumnReference column)) {
                 throw SqlException.createUnsupported("an index on an expression");
             }
-            columnNames.add(column.name());
+            boolean descending = item.DESC() != null;
+            keys.add(new Definition.IndexKey(
+                    column.name(), descending, item.NULLS() != null ? item.FIRST() != null : descending));
         }
         return new Definition.CreateIndex(
                 Tokens.findName(context.name),
                 Tokens.getQualifiedName(context.qualifiedName()),
                 context.UNIQUE() != null,
                 context.ifNotExists() != null,
-                columnNames,
+                keys,
                 Tokens.getNames(context.nameList()),
                 context.where() == null
                         ? null

@@ -9,9 +9,12 @@ import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.value.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table, view, index or sequence as {@code pg_class} presents it.
@@ -30,18 +34,37 @@ import java.util.stream.Stream;
  */
 record CatalogRelation(
         long oid, String name, String kind, List<ColumnDefinition> columns, List<Index> indexes, List<Check> checks) {
-    /** {@code columns} are columns of the indexed relation. */
+    /**
+     * @param columns columns of the indexed relation
+     * @param keys the direction of each of {@code columns}, or empty if all ascend
+     */
     record Index(
             long oid,
             String name,
             List<ColumnDefinition> columns,
             boolean isUnique,
             boolean isConstraint,
-            boolean isPrimary) {
+            boolean isPrimary,
+            List<AggregateCall.Ordering> keys,
+            @Nullable String predicateText) {
         String formatColumns() {
-            return columns.stream()
-                    .map(column -> Texts.quoteIdentifier(column.name()))
+            return IntStream.range(0, columns.size())
+                    .mapToObj(position ->
+                            Texts.quoteIdentifier(columns.get(position).name())
+                                    + (keys.isEmpty()
+                                            ? ""
+                                            : SortKey.formatDirection(
+                                                    keys.get(position).descending(),
+                                                    keys.get(position).nullsFirst())))
                     .collect(Collectors.joining(", ", "(", ")"));
+        }
+
+        /** Returns the element of {@code pg_index.indoption} for the column at {@code position}. */
+        long getOptionBits(int position) {
+            return keys.isEmpty()
+                    ? 0
+                    : (keys.get(position).descending() ? 1 : 0)
+                            + (keys.get(position).nullsFirst() ? 2 : 0);
         }
     }
 
@@ -112,7 +135,9 @@ record CatalogRelation(
                     table.primaryKey().stream().map(columns::get).toList(),
                     true,
                     true,
-                    true));
+                    true,
+                    List.of(),
+                    null));
         }
         for (TableDefinition.Index index : table.indexes()) {
             indexes.add(convertIndex(index, columns, table.uniqueConstraints()));
@@ -120,10 +145,7 @@ record CatalogRelation(
         List<Check> checks = table.checks().stream()
                 .map(check -> new Check(
                         check.name(),
-                        ExpressionPrinter.printExpression(
-                                check.predicate(),
-                                column -> Texts.quoteIdentifier(
-                                        columns.get(column).name())),
+                        formatPredicate(check.predicate(), columns),
                         Expressions.collectColumns(check.predicate()).stream()
                                 .mapToObj(columns::get)
                                 .toList()))
@@ -166,7 +188,14 @@ record CatalogRelation(
                 index.columns().stream().map(columns::get).toList(),
                 constraint.isPresent(),
                 constraint.filter(unique -> !unique.indexOnly()).isPresent(),
-                constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent());
+                constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent(),
+                index.keys(),
+                index.predicate() == null ? null : formatPredicate(index.predicate(), columns));
+    }
+
+    private static String formatPredicate(Expression predicate, List<ColumnDefinition> columns) {
+        return ExpressionPrinter.printExpression(
+                predicate, column -> Texts.quoteIdentifier(columns.get(column).name()));
     }
 
     private static CatalogRelation describeIndex(Index index) {

@@ -58,10 +58,10 @@ final class RelationTables {
                                 .filter(values -> values[2] != null)),
                 defineTable(
                         "pg_index",
-                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector, indclass _oid",
+                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector, indclass _oid, indpred text",
                         """
                         indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t,
-                        indislive bool=t, indisreplident bool=f, indexprs text, indpred text""",
+                        indislive bool=t, indisreplident bool=f, indexprs text""",
                         catalog -> CatalogRelation.listRelations(catalog)
                                 .flatMap(relation ->
                                         relation.indexes().stream().map(index -> describeIndex(relation, index)))),
@@ -163,8 +163,9 @@ final class RelationTables {
                 index.isUnique(),
                 index.isPrimary(),
                 relation.getAttributeNumbers(index.columns()),
+                Row.of(IntStream.range(0, width).mapToObj(index::getOptionBits).toArray()),
                 zeros,
-                zeros);
+                index.predicateText());
     }
 
     private static List<Constraint> listConstraints(Catalog catalog) {
@@ -212,7 +213,8 @@ final class RelationTables {
             for (CatalogRelation.Index index : relation.indexes()) {
                 String head = (index.isUnique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
                         + Texts.quoteIdentifier(index.name()) + " ON ";
-                String tail = Texts.quoteIdentifier(relation.name()) + " USING btree " + index.formatColumns();
+                String tail = Texts.quoteIdentifier(relation.name()) + " USING btree " + index.formatColumns()
+                        + (index.predicateText() == null ? "" : " WHERE " + index.predicateText());
                 rows.add(listValues(index.oid(), 0, head + "public." + tail, head + tail));
                 for (int position = 1; position <= index.columns().size(); position++) {
                     String name = Texts.quoteIdentifier(

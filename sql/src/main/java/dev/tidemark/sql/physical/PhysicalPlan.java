@@ -1,9 +1,11 @@
 package dev.tidemark.sql.physical;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.function.KeyConflicts;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
+import dev.tidemark.sql.optimizer.LateralAccess;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.List;
@@ -52,14 +54,32 @@ public sealed interface PhysicalPlan {
     /** Runs {@code steps} over a growing prefix of the rows of {@code scan}, until it yields the rows that {@code topK} keeps. */
     record OrderedSteps(PhysicalPlan steps, OrderedScan scan, Plan.TopK topK) implements PhysicalPlan {}
 
-    /** The scan below the {@link Step}s of an {@link OrderedSteps}. */
-    record OrderedScan(TableRead read, List<SortKey> order) implements PhysicalPlan {}
+    /**
+     * The scan below the {@link Step}s and aggregates of an {@link OrderedSteps}.
+     *
+     * @param aggregate present if the scan yields its groups, which the replicas accumulate. It reads the columns of the table.
+     */
+    record OrderedScan(TableRead read, List<SortKey> order, Plan.@Nullable Aggregate aggregate)
+            implements PhysicalPlan {}
+
+    /** Pairs each row of {@code left} with a superset of the whole rows that {@code topK} keeps of its matches, by the total {@code order}. */
+    record LateralTopRows(PhysicalPlan left, LateralAccess access, List<SortKey> order, Plan.TopK topK)
+            implements PhysicalPlan {}
 
     /** The output of a view fragment, loaded by {@code keyColumns}: from the additive rows of {@code inputs} if present, and else from its stored rows. */
     record ViewRead(
             Plan.ViewScan scan,
             List<Integer> keyColumns,
             @Nullable PhysicalPlan inputs) implements PhysicalPlan {}
+
+    /**
+     * Yields a superset of the rows that {@code topK} keeps of its input, which {@code scan} drives, from a range of that view's
+     * stored {@code copy}. Otherwise {@code allRows} yields all.
+     *
+     * @param key the first column of {@code copy}, in the direction of {@code topK}
+     */
+    record ViewPage(Plan.TopK topK, Plan.ViewScan scan, TableDefinition.Index copy, SortKey key, PhysicalPlan allRows)
+            implements PhysicalPlan {}
 
     record Filter(PhysicalPlan input, Expression predicate, int width) implements Step {}
 

@@ -17,9 +17,11 @@ import dev.tidemark.sql.plan.PlanValidator;
 import dev.tidemark.sql.plan.Plans;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the operators for a plan. Equal plans and catalogs give equal choices, so EXPLAIN shows what every node runs. */
 public final class PhysicalPlanner {
@@ -231,11 +233,19 @@ public final class PhysicalPlanner {
                 && !ExtremeLookups.listExtremes(aggregate).isEmpty()) {
             return planRewrite(aggregate, ExtremeLookups.replaceExtremes(aggregate, rest -> rest), List.of(), false);
         }
-        Plan.Aggregate overTable = (Plan.Aggregate) Plans.mapNode(
-                aggregate,
-                _ -> input.getFilteredSource(),
-                expression -> Expressions.substituteColumns(expression, input.outputs()));
+        Plan.Aggregate overTable = Objects.requireNonNull(moveToScan(aggregate));
         return new PhysicalPlan.ScanAggregate(createRead(input, mapToInput(overTable, keyColumns)), overTable);
+    }
+
+    /** Returns {@code aggregate} with a scan as its direct input, or null if its input is more than a selection. */
+    static Plan.@Nullable Aggregate moveToScan(Plan.Aggregate aggregate) {
+        LinearPlan input = LinearPlan.collapse(aggregate.input());
+        return input.source() instanceof Plan.Scan
+                ? (Plan.Aggregate) Plans.mapNode(
+                        aggregate,
+                        _ -> input.getFilteredSource(),
+                        expression -> Expressions.substituteColumns(expression, input.outputs()))
+                : null;
     }
 
     /**

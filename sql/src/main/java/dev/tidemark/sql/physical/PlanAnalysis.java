@@ -167,7 +167,7 @@ public final class PlanAnalysis {
     }
 
     private List<Integer> findScanKeyColumns(Plan.Scan scan, List<Integer> candidates) {
-        TableDefinition table = catalog.getTable(scan.tableId());
+        TableDefinition table = TableRead.getTable(scan, catalog);
         return TableRead.isPrimaryKeyAccess(table, scan.access())
                 ? List.of()
                 : TableRead.findIndexPrefix(table, scan.access(), candidates).stream()

@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.optimizer.RowLimits;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -102,14 +103,16 @@ final class PlanRewrites {
         if (!(input.source() instanceof Plan.Union union)
                 || !input.conjuncts().isEmpty()
                 || !topK.groupColumns().isEmpty()
-                || topK.offset() != null
+                || !(topK.limit() instanceof Expression limit)
                 || sourceOrder.isEmpty()
                 || !union.inputs().stream()
                         .allMatch(branch -> LinearPlan.collapse(branch).source() instanceof Plan.Scan)) {
             return null;
         }
-        Plan firstRows =
-                Plans.mapInputs(union, branch -> new Plan.TopK(branch, List.of(), sourceOrder, topK.limit(), null));
+        Plan firstRows = Plans.mapInputs(
+                union,
+                branch ->
+                        new Plan.TopK(branch, List.of(), sourceOrder, RowLimits.addOffset(limit, topK.offset()), null));
         return Plans.mapInputs(topK, _ -> new Plan.Project(firstRows, input.outputs()));
     }
 

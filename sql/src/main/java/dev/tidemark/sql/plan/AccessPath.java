@@ -48,6 +48,11 @@ public sealed interface AccessPath {
         public Range(List<Integer> columns, List<Expression> prefix, @Nullable Bound lower, @Nullable Bound upper) {
             this(columns, prefix, lower, upper, null);
         }
+
+        /** Returns whether it has no condition of its own, and only names the key whose ranges the scan's filter gives. */
+        public boolean isUnbounded() {
+            return prefix.isEmpty() && lower == null && upper == null && textPrefix == null;
+        }
     }
 
     /**

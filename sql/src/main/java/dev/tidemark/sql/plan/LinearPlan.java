@@ -72,6 +72,42 @@ public record LinearPlan(Plan source, List<Expression> conjuncts, List<Expressio
                 Expressions.FALSE);
     }
 
+    /**
+     * Returns conjuncts of {@code filter}, a result of {@link #getFilter}, that are true for every row for which it is true
+     * or fails.
+     */
+    public static List<Expression> listSafeConjuncts(@Nullable Expression filter) {
+        if (filter instanceof Expression.Case guarded
+                && guarded.conditions().size() == 1
+                && guarded.otherwise().equals(Expressions.FALSE)
+                && !canFailForAnyRow(guarded.conditions().getFirst())) {
+            List<Expression> conjuncts = new ArrayList<>(
+                    Expressions.splitConjuncts(guarded.conditions().getFirst()));
+            conjuncts.addAll(listSafeConjuncts(guarded.results().getFirst()));
+            return conjuncts;
+        }
+        return filter == null || canFailForAnyRow(filter) ? List.of() : Expressions.splitConjuncts(filter);
+    }
+
+    /** Returns the conjuncts of {@code filter}, a result of {@link #getFilter}, that it evaluates first. */
+    public static List<Expression> listGuards(@Nullable Expression filter) {
+        return Expressions.splitConjuncts(
+                filter instanceof Expression.Case guarded
+                                && guarded.conditions().size() == 1
+                                && guarded.otherwise().equals(Expressions.FALSE)
+                        ? guarded.conditions().getFirst()
+                        : filter);
+    }
+
+    /** Unlike {@link #canFail}, it counts the calls that read no column, of which a bound filter has only those that were too large to fold. */
+    public static boolean canFailForAnyRow(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof Expression.Raise
+                        || (Expressions.stripRelabeling(node) instanceof Expression.Call call
+                                && !Expressions.isPrefixTest(call)));
+    }
+
     /** Returns the source with the filter applied, and without the projection. */
     public Plan getFilteredSource() {
         if (conjuncts.isEmpty()) {

@@ -21,4 +21,10 @@ public record SortKey(int column, boolean descending, boolean nullsFirst) {
         }
         return result;
     }
+
+    /** Returns the SQL text that follows a sort key with these options. */
+    public static String formatDirection(boolean descending, boolean nullsFirst) {
+        return (descending ? " DESC" : "")
+                + (nullsFirst == descending ? "" : nullsFirst ? " NULLS FIRST" : " NULLS LAST");
+    }
 }

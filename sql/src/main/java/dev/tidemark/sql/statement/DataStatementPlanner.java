@@ -19,6 +19,7 @@ import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.optimizer.Statistics;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
@@ -44,12 +45,14 @@ final class DataStatementPlanner {
 
     private final BindContext context;
     private final Binder binder;
+    private final Statistics statistics;
 
     private @Nullable List<ResultColumn> columns;
     private List<LockPlan> locks = List.of();
     private boolean callsSystemFunction;
 
-    DataStatementPlanner(BindContext context) {
+    DataStatementPlanner(BindContext context, Statistics statistics) {
+        this.statistics = statistics;
         this.context = context;
         this.binder = new Binder(context);
     }
@@ -81,7 +84,8 @@ final class DataStatementPlanner {
                 namedColumns,
                 context.dependsOnCatalog(),
                 locks,
-                callsSystemFunction);
+                callsSystemFunction,
+                statistics.listMissingProbes());
     }
 
     /** Binds and plans the locking clauses of a statement that only reads. */
@@ -141,7 +145,9 @@ final class DataStatementPlanner {
                 columns = Relations.concat(SUBSCRIBE_COLUMNS, describeColumns(query));
                 // A resumed subscription must break ties as the first one did, whatever the join order is by then.
                 Plan plan = createPlan(
-                        Repeatability.breakAllTies(context.getPlanning(), query.relation()), query.outputs());
+                        new Optimizer(context.getPlanning()),
+                        Repeatability.breakAllTies(context.getPlanning(), query.relation()),
+                        query.outputs());
                 Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
                 boolean dependsOnColumnLists = context.getSchemaTracker().dependsOnColumnLists(subscribe.query());
                 Map<Integer, Set<Integer>> usedColumns = context.getNamedColumns(dependsOnColumnLists);
@@ -215,14 +221,16 @@ final class DataStatementPlanner {
             order.add(new SortKey(outputs.indexOf(ordering.key()), ordering.descending(), ordering.nullsFirst()));
         }
         return new StatementPlan.Query(
-                createPlan(query.relation(), outputs), order, query.outputs().size());
+                createPlan(new Optimizer(context.getPlanning(), statistics, true), query.relation(), outputs),
+                order,
+                query.outputs().size());
     }
 
     private StatementPlan.Write planWrite(BoundWrite write) {
         columns = write.returning();
         planLocks(write.relation());
         return new StatementPlan.Write(
-                createPlan(write.relation(), write.outputs()),
+                createPlan(new Optimizer(context.getPlanning(), statistics, false), write.relation(), write.outputs()),
                 write.tableId(),
                 write.listReturningTypes(),
                 write.returningOrder());
@@ -244,8 +252,8 @@ final class DataStatementPlanner {
                 CopyOptions.parseOptions(copy.options()));
     }
 
-    private Plan createPlan(Relation relation, List<Expression> outputs) {
-        Plan plan = new Optimizer(context.getPlanning()).createPlan(relation, outputs);
+    private Plan createPlan(Optimizer optimizer, Relation relation, List<Expression> outputs) {
+        Plan plan = optimizer.createPlan(relation, outputs);
         callsSystemFunction |= !context.getPlanning().getDirectCalls().isEmpty()
                 && Plans.containsNode(
                         plan,

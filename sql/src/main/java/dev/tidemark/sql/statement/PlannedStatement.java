@@ -2,6 +2,7 @@ package dev.tidemark.sql.statement;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.plan.Probe;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependsOnCatalog whether another catalog could give it another meaning
  * @param locks what its locking clauses cover
  * @param callsSystemFunction whether it calls one, whose side effects no rollback undoes
+ * @param probes what an execution can evaluate to get a better plan; empty if the plan is the best for any data
  */
 public record PlannedStatement(
         Action action,
@@ -24,9 +26,10 @@ public record PlannedStatement(
         Map<Integer, Set<Integer>> namedColumns,
         boolean dependsOnCatalog,
         List<LockPlan> locks,
-        boolean callsSystemFunction) {
+        boolean callsSystemFunction,
+        List<Probe> probes) {
     /** Creates a statement that names no relation when it is planned. */
     public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
-        this(action, parameterTypes, columns, Map.of(), false, List.of(), false);
+        this(action, parameterTypes, columns, Map.of(), false, List.of(), false, List.of());
     }
 }

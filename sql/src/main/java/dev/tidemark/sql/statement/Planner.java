@@ -11,12 +11,15 @@ import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.ddl.DdlPlanner;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.Statistics;
+import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -34,6 +37,12 @@ public final class Planner {
 
     /** Plans {@code statement}. The types of parameters that are unknown in or missing from {@code declaredTypes} are inferred. */
     public PlannedStatement plan(ParsedStatement statement, Catalog catalog, List<SqlType> declaredTypes) {
+        return plan(statement, catalog, declaredTypes, Map.of());
+    }
+
+    /** Plans {@code statement} for an execution in which the {@link PlannedStatement#probes} of its earlier plans gave {@code probeResults}. */
+    public PlannedStatement plan(
+            ParsedStatement statement, Catalog catalog, List<SqlType> declaredTypes, Map<Probe, Long> probeResults) {
         List<SqlType> parameterTypes = Relations.concat(
                 declaredTypes,
                 Collections.nCopies(Math.max(statement.parameterCount() - declaredTypes.size(), 0), SqlType.UNKNOWN));
@@ -41,7 +50,8 @@ public final class Planner {
         return switch (statement.node()) {
             case DataStatement data -> {
                 new DirectCallCollector(context.getPlanning().getDirectCalls()).visitStatement(data);
-                yield new DataStatementPlanner(context).planStatement(data);
+                yield new DataStatementPlanner(context, Statistics.create(probeResults, parameterTypes.size()))
+                        .planStatement(data);
             }
             case Definition definition ->
                 new PlannedStatement(

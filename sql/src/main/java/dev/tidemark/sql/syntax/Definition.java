@@ -22,10 +22,16 @@ public sealed interface Definition extends StatementNode {
             QualifiedName table,
             boolean unique,
             boolean ifNotExists,
-            List<String> columnNames,
+            List<IndexKey> keys,
             List<String> includedNames,
             @Nullable ExpressionNode predicate)
-            implements Definition {}
+            implements Definition {
+        public List<String> listColumnNames() {
+            return keys.stream().map(IndexKey::columnName).toList();
+        }
+    }
+
+    record IndexKey(String columnName, boolean descending, boolean nullsFirst) {}
 
     record CreateView(
             QualifiedName name,

@@ -191,7 +191,8 @@ public final class MaterializedViews {
             List<TableDefinition.Index> hidden) {
         List<TableDefinition.Index> indexes = new ArrayList<>(declared);
         for (List<Integer> columns : requiredKeys.getOrDefault(relationId, Set.of())) {
-            Predicate<TableDefinition.Index> serves = index -> startsWith(index.columns(), columns);
+            Predicate<TableDefinition.Index> serves =
+                    index -> index.predicate() == null && startsWith(index.columns(), columns);
             if (!startsWith(primaryKey, columns) && indexes.stream().noneMatch(serves)) {
                 indexes.add(hidden.stream().filter(serves).findFirst().orElseGet(() -> createHiddenIndex(columns)));
             }

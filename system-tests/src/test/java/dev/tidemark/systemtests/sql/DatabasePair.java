@@ -1,5 +1,7 @@
 package dev.tidemark.systemtests.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.postgres.PostgresServer;
 import java.sql.Connection;
@@ -27,6 +29,13 @@ final class DatabasePair implements AutoCloseable {
 
     Connection getTidemark() {
         return tidemark;
+    }
+
+    /** Makes the cluster plan with random estimates, or with its own for a {@code seed} of 0. */
+    void setEstimateSeed(int seed) {
+        assertThat(StatementOutcome.execute(tidemark, "SET tidemark.estimate_seed = " + seed, false)
+                        .message())
+                .isNull();
     }
 
     Connection getPostgres() {

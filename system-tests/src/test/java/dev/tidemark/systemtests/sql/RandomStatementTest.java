@@ -45,11 +45,19 @@ class RandomStatementTest extends ThreeNodeFixture {
         try (DatabasePair pair = new DatabasePair(cluster, seed % 2 == 0)) {
             databases = pair;
             WriteGenerator.SCHEMA.forEach(this::compareStatement);
+            // Another generator keeps the statements of each seed independent of these choices.
+            SplittableRandom plans = new SplittableRandom(-seed);
+            IndexGenerator indexes = new IndexGenerator(
+                    plans,
+                    List.of("id", "x", "y", "s"),
+                    List.of("x IS NULL", "y IS NOT NULL", "x > 2", "y = 3", "s <> 'a'"));
+            WriteGenerator.TABLE_NAMES.forEach(table -> compareStatement(indexes.generateIndex(table)));
             for (int index = 0; index < 40; index++) {
                 compareStatement("INSERT INTO " + queries.chooseFrom(WriteGenerator.TABLE_NAMES) + " VALUES "
                         + writes.generateRows(1));
             }
             for (int step = 0; step < STEP_COUNT; step++) {
+                pair.setEstimateSeed(plans.nextInt(4) == 0 ? 0 : plans.nextInt(1, Integer.MAX_VALUE));
                 if (step % (STEP_COUNT / VIEW_COUNT) == 0) {
                     createView(queries);
                 }

@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  * How the key order of a keyspace provides the first keys of a requested order.
  *
  * @param fixedColumns the key columns that precede those of {@code orderPrefix}; the match holds where they are constant
- * @param limit the number of first rows to read from one partition
+ * @param limit the number of first rows to read from one partition, or from one group in it
+ * @param isGrouped whether each value of {@code fixedColumns} has its own first rows
+ * @param needsSkipScan whether a single scan in one direction does not provide them; see {@link SkipScanReader}
  */
-record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long limit) {
+record OrderMatch(
+        List<Integer> fixedColumns, List<SortKey> orderPrefix, long limit, boolean isGrouped, boolean needsSkipScan) {
     private static final int HINT_SLACK_ROW_COUNT = 4;
+
+    /** A skip scan may seek once for each row, so for more rows a scan that provides only the first keys is preferred. */
+    private static final int MAX_SKIP_SCAN_ROW_COUNT = 1024;
 
     /** Returns the longest match that skips at most {@code maxFixedCount} of {@code keyColumns}, or null. */
     static @Nullable OrderMatch find(
@@ -28,14 +34,34 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
             ReadSpec.TopRows top,
             int partitionCount) {
         List<SortKey> order = SortKey.appendColumns(top.order(), table.primaryKey());
+        long limit = computePartitionLimit(top, partitionCount);
+        if (!top.groupColumns().isEmpty()) {
+            int groupWidth = TableRead.findGroupWidth(keyColumns, maxFixedCount, top.groupColumns(), order);
+            return groupWidth < 0
+                    ? null
+                    : new OrderMatch(
+                            keyColumns.subList(0, groupWidth),
+                            order.subList(
+                                    0,
+                                    TableRead.countOrderedKeys(
+                                            keyColumns.subList(groupWidth, keyColumns.size()), order)),
+                            limit,
+                            true,
+                            true);
+        }
         OrderMatch best = null;
         for (int fixedCount = 0; fixedCount <= maxFixedCount; fixedCount++) {
-            int length = TableRead.countOrderedKeys(table, keyColumns.subList(fixedCount, keyColumns.size()), order);
+            List<SortKey> keys = order.subList(
+                    0, TableRead.countOrderedKeys(keyColumns.subList(fixedCount, keyColumns.size()), order));
+            int uniformCount = TableRead.countUniformKeys(keys);
+            int length = uniformCount > 0 && limit > MAX_SKIP_SCAN_ROW_COUNT ? uniformCount : keys.size();
             if (length > getLength(best)) {
                 best = new OrderMatch(
                         keyColumns.subList(0, fixedCount),
-                        order.subList(0, length),
-                        computePartitionLimit(top, partitionCount));
+                        keys.subList(0, length),
+                        limit,
+                        false,
+                        length > uniformCount);
             }
         }
         return best;
@@ -58,9 +84,10 @@ record OrderMatch(List<Integer> fixedColumns, List<SortKey> orderPrefix, long li
 
     /** Returns whether {@code row} and all rows that follow it in {@code range} sort after {@code boundaryRow}. */
     boolean isPastBoundary(Row row, Row boundaryRow, KeyRange range) {
-        Bytes fixedKey = KeyCodec.encodeColumns(boundaryRow, fixedColumns);
-        return range.lower().startsWith(fixedKey)
-                && range.upper().startsWith(fixedKey)
-                && new RowOrder(orderPrefix).compare(row, boundaryRow) > 0;
+        if (new RowOrder(orderPrefix).compare(row, boundaryRow) <= 0) {
+            return false;
+        }
+        Bytes fixedKey = KeyCodec.encodeColumns(row, fixedColumns);
+        return range.lower().startsWith(fixedKey) && range.upper().startsWith(fixedKey);
     }
 }

@@ -209,7 +209,17 @@ final class Page {
         }
     }
 
-    private void appendRow(Row row, long diff, long timestamp) {
+    /** Returns a row after which the first rows of other partitions and ranges in this page leave no room, or null. */
+    @Nullable
+    Row findCutoffRow() {
+        return topRows == null ? null : topRows.findCutoffRow();
+    }
+
+    void countScannedRows(int rowCount) {
+        scannedRowCount += rowCount;
+    }
+
+    void appendRow(Row row, long diff, long timestamp) {
         updates.add(new Update(row, diff));
         if (request.withTimestamps()) {
             timestamps.add(timestamp);

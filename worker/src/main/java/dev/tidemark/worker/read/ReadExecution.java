@@ -169,7 +169,30 @@ final class ReadExecution {
         needsLongSort = isInline
                 && !path.isPointLookUp()
                 && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
-        return needsLongSort ? token : new SnapshotReader(table, path, page, trace).read(token);
+        if (needsLongSort) {
+            return token;
+        }
+        path = PrefixEnumerator.dividePath(table, path, request.spec(), timestamp);
+        if (request.spec().reduction() instanceof ReadSpec.Estimate estimate) {
+            new RowEstimator(table, path, page).addEstimate(estimate);
+            return null;
+        }
+        if (request.spec().reduction() instanceof ReadSpec.CopyEnd end) {
+            new CopyEndReader(end, page).addRows(table);
+            return null;
+        }
+        if (!(path.order() instanceof OrderMatch order && order.needsSkipScan())) {
+            return new SnapshotReader(table, path, page, trace).read(token);
+        }
+        boolean continuesIndex = token != null && token.indexRemainder() != null && path.source() == table;
+        return continuesIndex
+                ? new SnapshotReader(
+                                table,
+                                new ReadPath(table, path.ranges(), false, path.coversCondition(), null),
+                                page,
+                                trace)
+                        .read(token)
+                : new SkipScanReader(table, path, order, page).read(token);
     }
 
     private ReadPath selectPath(

@@ -1,7 +1,13 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.core.Row;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.DeltaTarget;
+import dev.tidemark.worker.table.SecondaryIndex;
+import dev.tidemark.worker.table.StoredTable;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +18,35 @@ import org.jspecify.annotations.Nullable;
  * @param isPointLookUp whether each range starts with a whole primary key and holds no other
  * @param coversCondition whether all rows in {@code ranges} satisfy the key condition of the read
  * @param order the requested order, if the scan can stop early
+ * @param isRefined whether the filter of the read has narrowed {@code ranges}
  */
 record ReadPath(
         DeltaTarget source,
         List<KeyRange> ranges,
         boolean isPointLookUp,
         boolean coversCondition,
-        @Nullable OrderMatch order) {
+        @Nullable OrderMatch order,
+        boolean isRefined) {
+    ReadPath(
+            DeltaTarget source,
+            List<KeyRange> ranges,
+            boolean isPointLookUp,
+            boolean coversCondition,
+            @Nullable OrderMatch order) {
+        this(source, ranges, isPointLookUp, coversCondition, order, false);
+    }
     /** Returns this path through the same table, index or accumulation of another partition. */
     ReadPath replaceSource(DeltaTarget newSource) {
-        return new ReadPath(newSource, ranges, isPointLookUp, coversCondition, order);
+        return new ReadPath(newSource, ranges, isPointLookUp, coversCondition, order, isRefined);
+    }
+
+    ReadPath withRanges(List<KeyRange> refinedRanges) {
+        return new ReadPath(source, refinedRanges, isPointLookUp, coversCondition, order, true);
+    }
+
+    /** Returns the row of {@code entry}, which is no tombstone. {@code rows} are those of {@code table} at the same timestamp. */
+    Row readRow(StoredTable table, Snapshot rows, Cursor entry) {
+        return table.decodeRow(Objects.requireNonNull(
+                source instanceof SecondaryIndex ? rows.get(SecondaryIndex.getPrimaryKey(entry)) : entry.copyValue()));
     }
 }

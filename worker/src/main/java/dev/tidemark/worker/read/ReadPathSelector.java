@@ -6,6 +6,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.DerivedKeys;
@@ -59,7 +60,8 @@ final class ReadPathSelector {
         ReadPath best = null;
         for (DeltaTarget source : table.getReadSources()) {
             Coverage coverage = source.getKeyspace().getCoverage();
-            if (!coverage.contains(firstTimestamp)
+            if ((source instanceof SecondaryIndex index && !holdsSelectedRows(index))
+                    || !coverage.contains(firstTimestamp)
                     || !coverage.contains(lastTimestamp)
                     || (token != null && token.keyspaceId() != source.getId())) {
                 continue;
@@ -79,6 +81,10 @@ final class ReadPathSelector {
         return best;
     }
 
+    private boolean holdsSelectedRows(SecondaryIndex index) {
+        return index.selector() == null || index.definition().coversRows(LinearPlan.listSafeConjuncts(spec.filter()));
+    }
+
     private ReadPath createRowPath(TableDefinition table, DeltaTarget source) {
         List<Integer> keyColumns =
                 source instanceof SecondaryIndex index ? index.listKeyColumns(table) : table.primaryKey();
@@ -89,7 +95,17 @@ final class ReadPathSelector {
                     : 0;
             order = OrderMatch.find(table, keyColumns, fixedCount, top, partitionCount);
         }
-        return createPath(source, keyColumns, spec.condition(), order);
+        ReadPath path = createPath(source, keyColumns, spec.condition(), order);
+        // The planner has considered the other indexes, and found none better than the table.
+        boolean isCandidate =
+                !(spec.condition() instanceof KeyCondition.All) || order != null || source instanceof StoredTable;
+        if (!isCandidate || !path.coversCondition()) {
+            return path;
+        }
+        List<KeyRange> ranges = RangeRefiner.refineRanges(path.ranges(), spec, keyColumns);
+        return ranges.equals(path.ranges()) || ranges.stream().anyMatch(KeyRange::exceedsDerivedKeys)
+                ? path
+                : path.withRanges(ranges);
     }
 
     private static ReadPath createAggregatePath(LocalAggregate aggregate, KeyCondition condition) {
@@ -101,14 +117,10 @@ final class ReadPathSelector {
             DeltaTarget source, List<Integer> keyColumns, KeyCondition condition, @Nullable OrderMatch order) {
         boolean coversCondition = covers(keyColumns, condition);
         List<KeyRange> ranges = coversCondition ? getRanges(condition) : List.of(KeyRange.ALL);
-        if (source instanceof DerivedKeyspace && ranges.stream().anyMatch(ReadPathSelector::exceedsDerivedKeys)) {
+        if (source instanceof DerivedKeyspace && ranges.stream().anyMatch(KeyRange::exceedsDerivedKeys)) {
             return new ReadPath(source, truncateRanges(ranges), false, false, null);
         }
         return new ReadPath(source, ranges, false, coversCondition, order);
-    }
-
-    private static boolean exceedsDerivedKeys(KeyRange range) {
-        return Math.max(range.lower().getLength(), range.upper().getLength()) > DerivedKeys.MAX_COLUMN_BYTES;
     }
 
     /** Returns disjoint ranges of stored keys that hold at least the rows in {@code ranges}. */
@@ -139,10 +151,20 @@ final class ReadPathSelector {
         return keysByPartition.getOrDefault(partition, Collections.emptyList());
     }
 
-    /** Prefers a path that the condition narrows, and then one that is ordered. Ties go to the table, which comes first. */
-    private static int getRank(ReadPath path) {
+    /**
+     * Prefers a path that the condition narrows, then a partial index, then an ordered path, and then one that the filter
+     * narrows. Without a condition the order goes first. Ties go to the table, which comes first.
+     */
+    private int getRank(ReadPath path) {
         boolean isNarrowed = path.coversCondition() || !path.ranges().equals(List.of(KeyRange.ALL));
-        return (isNarrowed ? 2 * Limits.MAX_COLUMN_COUNT : 0) + OrderMatch.getLength(path.order());
+        boolean isPartial = path.source() instanceof SecondaryIndex index && index.selector() != null;
+        int orderWeight = 4;
+        int partialWeight =
+                spec.condition() instanceof KeyCondition.All ? 2 : 2 * orderWeight * Limits.MAX_COLUMN_COUNT;
+        return (isNarrowed ? 4 * orderWeight * Limits.MAX_COLUMN_COUNT : 0)
+                + (isPartial && isNarrowed ? partialWeight : 0)
+                + orderWeight * OrderMatch.getLength(path.order())
+                + (path.isRefined() ? 1 : 0);
     }
 
     private static boolean covers(List<Integer> keyColumns, KeyCondition condition) {

@@ -22,9 +22,13 @@ final class ScanTrace {
     private int visitedRowCount;
     private boolean hasTruncatedKey;
 
+    /** Positions count all rows in key order, of which a partial index omits some. */
+    private boolean isPartialIndex;
+
     /** Notes an ascending scan of one key range of {@code source}, which is {@code table} or one of its indexes. */
     void startRange(TableDefinition table, DeltaTarget source) {
         rangeCount++;
+        isPartialIndex = source instanceof SecondaryIndex index && index.selector() != null;
         keyColumns = source instanceof SecondaryIndex index ? index.listKeyColumns(table) : table.primaryKey();
     }
 
@@ -41,7 +45,7 @@ final class ScanTrace {
     /** Returns the positions of the rows that {@code request} has produced, or null unless they are from one range in key order. */
     @Nullable
     ScanPositions toPositions(WorkerProtocol.ReadRequest request) {
-        boolean isOrdered = request.partitions().size() == 1 && rangeCount == 1 && !hasTruncatedKey;
+        boolean isOrdered = request.partitions().size() == 1 && rangeCount == 1 && !hasTruncatedKey && !isPartialIndex;
         return isOrdered && primaryKeys != null && Collections.max(keyColumns) < request.columnCount()
                 ? new ScanPositions(
                         request.partitions().getFirst().partition(),

@@ -25,6 +25,7 @@ final class SnapshotReader {
     private final @Nullable ScanTrace trace;
     private long rangeRowCount;
     private @Nullable Row boundaryRow;
+    private @Nullable Row pageCutoffRow;
 
     /** Present if this scan of the table continues that of an index. */
     private @Nullable IndexRemainder indexRemainder;
@@ -70,6 +71,7 @@ final class SnapshotReader {
             if (remaining.isEmpty()) {
                 continue;
             }
+            pageCutoffRow = path.order() == null ? null : page.findCutoffRow();
             byte[] position = reader.readRange(remaining, range);
             if (position != null) {
                 IndexRemainder unvisited = path.source() instanceof SecondaryIndex index
@@ -172,7 +174,9 @@ final class SnapshotReader {
         }
         Row row = table.decodeRow(encoded);
         OrderMatch order = path.order();
-        if (order != null && boundaryRow != null && order.isPastBoundary(row, boundaryRow, range)) {
+        if (order != null
+                && ((boundaryRow != null && order.isPastBoundary(row, boundaryRow, range))
+                        || (isOrdered && pageCutoffRow != null && order.isPastBoundary(row, pageCutoffRow, range)))) {
             return false;
         }
         if (page.selectsRow(row, !path.coversCondition())

@@ -23,6 +23,8 @@ final class KeySkipList {
     /** One key in 64 is linked at this level. */
     private static final int EARLIER_KEY_LEVEL = 3;
 
+    private static final int MIN_SAMPLED_KEY_COUNT = 16;
+
     // A node is an index into the array of words.
     private static final int KEY_PREFIX = 0;
     /** The index of the key in the high half, and one of its versions in the low half. */
@@ -115,6 +117,24 @@ final class KeySkipList {
         int[] path = new int[MAX_HEIGHT];
         findNode(words, upperKey, upperKey.length, path);
         return path[EARLIER_KEY_LEVEL];
+    }
+
+    /** Extrapolates the number of keys in a range from the highest level that links enough of them. */
+    long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
+        long[] array = words;
+        int[] path = new int[MAX_HEIGHT];
+        findNode(array, lowerKey, lowerKey.length, path);
+        long upperPrefix = Keys.getPrefix(upperKey, 0, upperKey.length);
+        for (int level = MAX_HEIGHT - 1; ; level--) {
+            long count = 0;
+            int node = readLink(array, path[level] + LINKS + level);
+            for (; node != NONE && compareNode(array, node, upperPrefix, upperKey, upperKey.length) < 0; count++) {
+                node = readLink(array, node + LINKS + level);
+            }
+            if (count >= MIN_SAMPLED_KEY_COUNT || level == 0) {
+                return count << (2 * level);
+            }
+        }
     }
 
     int getNextNode(int node) {

@@ -153,9 +153,11 @@ public final class Keyspace {
         return new RangeScan(openSnapshot(timestamp), tracksDeletions ? deletedRanges : null);
     }
 
-    /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. The keyspace must hold rows and not sums. */
+    /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. */
     public DescendingScan openDescendingScan(long timestamp, Bytes lowerKey, Bytes upperKey) {
-        return new DescendingScan(openSnapshot(timestamp), deletedTails, lowerKey, upperKey);
+        // A sum depends on all layers, so none can be skipped.
+        DeletedRanges ranges = options.kind() instanceof ValueKind.Replacing ? deletedTails : new DeletedRanges(true);
+        return new DescendingScan(openSnapshot(timestamp), ranges, lowerKey, upperKey);
     }
 
     /** Returns an estimate of the number of keys that the next scan has to sort before it starts. */

@@ -123,6 +123,11 @@ public final class Memtable implements Layer {
         return cursor.moveToNode(orderedKeys.findEarlierNode(upperKey)) ? cursor.copyKey() : null;
     }
 
+    long estimateKeyCount(byte[] lowerKey, byte[] upperKey) {
+        openOrderedCursor();
+        return orderedKeys.estimateKeyCount(lowerKey, upperKey);
+    }
+
     /** Does the same as {@link Snapshot#findFirstInsertion} for this layer. It gives up past a few insertions. */
     byte[] findFirstInsertion(long afterTimestamp, byte[] lowerKey, byte[] upperKey) {
         VersionCursor cursor = new VersionCursor();

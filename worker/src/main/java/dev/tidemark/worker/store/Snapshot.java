@@ -107,6 +107,14 @@ public final class Snapshot {
                 .sum();
     }
 
+    /** Estimates the keys that {@link #estimateKeyCount} ignores. */
+    public long estimateRecentKeyCount(byte[] lowerKey, byte[] upperKey) {
+        return layers.stream()
+                .mapToLong(
+                        layer -> layer instanceof Memtable memtable ? memtable.estimateKeyCount(lowerKey, upperKey) : 0)
+                .sum();
+    }
+
     /** Returns the value of {@code key} in the layers from {@code firstLayerIndex} on. */
     byte @Nullable [] get(byte[] key, int firstLayerIndex) {
         long keyHash = Keys.getHash(key, key.length);

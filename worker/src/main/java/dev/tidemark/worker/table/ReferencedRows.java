@@ -44,6 +44,7 @@ public final class ReferencedRows implements AutoCloseable {
         rowLayers = Objects.requireNonNull(table.getKeyspace().retainLayers());
         indexLayers = table.getDerivedKeyspaces().stream()
                 .filter(derived -> derived instanceof SecondaryIndex index
+                        && index.selector() == null
                         && index.listKeyColumns(table.getDefinition()).equals(reference.keyColumns())
                         && index.keyspace().getCoverage().contains(reference.timestamp()))
                 .findFirst()

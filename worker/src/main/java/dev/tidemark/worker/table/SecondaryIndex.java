@@ -6,7 +6,10 @@ import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -24,12 +27,27 @@ import org.jspecify.annotations.Nullable;
  * An exact, versioned index. A key is the indexed columns, as far as {@link DerivedKeys} stores them, followed by the
  * primary key, and its value is the length of that primary key.
  * It holds no other columns, so most updates of a row do not touch it.
+ *
+ * @param selector selects the rows that have an entry; null unless the index is partial
  */
-public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace) implements DerivedKeyspace {
+public record SecondaryIndex(
+        TableDefinition.Index definition,
+        Keyspace keyspace,
+        @Nullable RowSelector selector) implements DerivedKeyspace {
     static final KeyspaceOptions OPTIONS =
             new KeyspaceOptions(ValueKind.REPLACING, false, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
 
     private record Entry(Bytes key, @Nullable Bytes value) {}
+
+    public SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace) {
+        this(
+                definition,
+                keyspace,
+                definition.isPartial()
+                        ? RowSelector.compile(
+                                KeyCondition.ALL, Expressions.combineConjuncts(definition.listConditions()))
+                        : null);
+    }
 
     /** Returns the primary key of the row that the index entry {@code entry} refers to. */
     public static byte[] getPrimaryKey(Cursor entry) {
@@ -89,12 +107,8 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         long byteCount = 0;
         for (RowChange change : changes) {
             byte[] primaryKey = change.key().getArray();
-            byte[] oldKey = change.oldRow() == null
-                    ? null
-                    : encodeKey(definition.columns(), change.oldRow(), primaryKey, scratch);
-            byte[] newKey = change.newRow() == null
-                    ? null
-                    : encodeKey(definition.columns(), change.newRow(), primaryKey, scratch);
+            byte[] oldKey = findKey(change.oldRow(), primaryKey, scratch);
+            byte[] newKey = findKey(change.newRow(), primaryKey, scratch);
             if (Arrays.equals(oldKey, newKey)) {
                 continue;
             }
@@ -118,6 +132,9 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
         int[] columns = Ints.toArray(definition.columns());
         ByteWriter value = new ByteWriter(16);
         while (updates.next()) {
+            if (selector != null && !selector.matchesFilter(updates.copyFullRow())) {
+                continue;
+            }
             DeltaBuffer buffer = deltas.reserveEntry();
             ByteWriter key = buffer.startKey();
             updates.writeDerivedKey(key, columns);
@@ -131,6 +148,12 @@ public record SecondaryIndex(TableDefinition.Index definition, Keyspace keyspace
             }
         }
         return true;
+    }
+
+    private byte @Nullable [] findKey(@Nullable Row row, byte[] primaryKey, ByteWriter scratch) {
+        return row == null || (selector != null && !selector.matchesFilter(row))
+                ? null
+                : encodeKey(definition.columns(), row, primaryKey, scratch);
     }
 
     /** Returns the key of {@code row} in an index on {@code columns}. */

@@ -144,6 +144,7 @@ public final class StoredTable implements DeltaTarget {
     public @Nullable DeltaTarget findRangeSource(RowRange range, long timestamp) {
         return readSources.stream()
                 .filter(source -> isContiguous(range, source)
+                        && !(source instanceof SecondaryIndex index && index.selector() != null)
                         && source.getKeyspace().getCoverage().contains(timestamp))
                 .findFirst()
                 .orElse(null);

@@ -19,6 +19,8 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
@@ -41,6 +43,11 @@ import java.util.stream.Stream;
 final class RandomHistory {
     static final int CATEGORY_COUNT = 12;
     static final int MAX_AMOUNT = 100;
+    static final Expression INDEX_PREDICATE = new Expression.Comparison(
+            ComparisonOperator.LESS,
+            TestSchema.createColumn(TestSchema.AMOUNT),
+            new Expression.Constant(MAX_AMOUNT / 2L, SqlType.INT8));
+
     private static final List<List<Integer>> INDEX_COLUMNS =
             List.of(List.of(CATEGORY), List.of(AMOUNT), List.of(CATEGORY, AMOUNT), List.of(LABEL));
 
@@ -223,7 +230,8 @@ final class RandomHistory {
         int choice = random.nextInt(10);
         if (choice < 5) {
             indexes.add(new TableDefinition.Index(
-                    nextId++, "index", INDEX_COLUMNS.get(random.nextInt(INDEX_COLUMNS.size()))));
+                            nextId++, "index", INDEX_COLUMNS.get(random.nextInt(INDEX_COLUMNS.size())))
+                    .withPredicate(random.nextInt(4) == 0 ? INDEX_PREDICATE : null));
         } else if (choice < 8) {
             accumulations.clear();
             accumulations.add(new TableDefinition.LocalAccumulation(nextId++, accumulation));

@@ -51,11 +51,13 @@ record RandomReads(Random random, RandomHistory history) {
                     TestSchema.ITEMS_ID, condition, null, new ReadSpec.Accumulate(history.accumulation, stored));
         }
         List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
-        Expression filter = new Expression.Comparison(
-                ComparisonOperator.LESS,
-                TestSchema.createColumn(AMOUNT),
-                new Expression.Constant((long) random.nextInt(RandomHistory.MAX_AMOUNT), SqlType.INT8));
-        ReadSpec.Reduction reduction = switch (random.nextInt(5)) {
+        Expression filter = random.nextBoolean()
+                ? drawFilter(2)
+                : new Expression.And(List.of(drawFilter(1), RandomHistory.INDEX_PREDICATE));
+        ReadSpec.Reduction reduction = switch (random.nextInt(6)) {
+            case 3 ->
+                new ReadSpec.TopRows(
+                        drawOrder(), random.nextInt(4), false, null, List.of(random.nextBoolean() ? CATEGORY : LABEL));
             case 0 -> new ReadSpec.Accumulate(history.accumulation, null);
             case 1, 2 -> new ReadSpec.TopRows(drawOrder(), random.nextInt(random.nextBoolean() ? 5 : 100), false);
             default -> null;
@@ -63,7 +65,7 @@ record RandomReads(Random random, RandomHistory history) {
         return new ReadSpec(
                 TestSchema.ITEMS_ID,
                 drawCondition(columns, this::getValueCount),
-                random.nextInt(3) == 0 ? filter : null,
+                random.nextBoolean() ? filter : null,
                 reduction);
     }
 
@@ -81,6 +83,25 @@ record RandomReads(Random random, RandomHistory history) {
                 : RowRange.fromCondition(condition);
     }
 
+    private Expression drawFilter(int depth) {
+        if (depth > 0 && random.nextInt(3) > 0) {
+            List<Expression> operands = List.of(drawFilter(depth - 1), drawFilter(depth - 1));
+            return random.nextBoolean() ? new Expression.And(operands) : new Expression.Or(operands);
+        }
+        int column = List.of(ID, CATEGORY, AMOUNT, AMOUNT).get(random.nextInt(4));
+        Expression operand = TestSchema.createColumn(column);
+        if (random.nextInt(8) == 0) {
+            return random.nextBoolean()
+                    ? new Expression.IsNull(operand)
+                    : new Expression.Not(new Expression.IsNull(operand));
+        }
+        ComparisonOperator[] operators = ComparisonOperator.values();
+        return new Expression.Comparison(
+                operators[random.nextInt(operators.length)],
+                operand,
+                new Expression.Constant((long) random.nextInt(getValueCount(column)), SqlType.INT8));
+    }
+
     private List<SortKey> drawOrder() {
         List<Integer> columns = new ArrayList<>(List.of(ID, CATEGORY, AMOUNT, LABEL));
         Collections.shuffle(columns, random);
@@ -88,7 +109,7 @@ record RandomReads(Random random, RandomHistory history) {
         return columns.stream()
                 .limit(1 + random.nextInt(2))
                 .map(column ->
-                        new SortKey(column, descending ^ random.nextInt(8) == 0, descending ^ random.nextInt(8) == 0))
+                        new SortKey(column, descending ^ random.nextInt(4) == 0, descending ^ random.nextInt(4) == 0))
                 .toList();
     }
 
@@ -100,7 +121,9 @@ record RandomReads(Random random, RandomHistory history) {
                 .toArray();
         int choice = random.nextInt(5);
         if (choice == 0) {
-            return KeyCondition.ALL;
+            return random.nextBoolean()
+                    ? KeyCondition.ALL
+                    : new KeyCondition.Range(columns, Bytes.EMPTY, KeyCodec.getPrefixEnd(Bytes.EMPTY));
         }
         if (choice < 3) {
             Stream<Object[]> drawn = Stream.generate(keys).limit(1 + random.nextInt(random.nextBoolean() ? 2 : 80));

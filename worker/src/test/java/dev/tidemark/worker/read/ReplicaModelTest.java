@@ -197,10 +197,16 @@ class ReplicaModelTest {
                 .map(Update::row)
                 .sorted(order)
                 .toList();
-        assertThat(actual.stream().limit(top.limit()).toList())
-                .as("%s", spec)
-                .isEqualTo(selected.stream().limit(top.limit()).toList());
+        assertThat(selectFirstRows(actual, top)).as("%s", spec).isEqualTo(selectFirstRows(selected, top));
         assertThat(actual).doesNotHaveDuplicates().allMatch(Set.copyOf(selected)::contains);
+    }
+
+    private static List<Row> selectFirstRows(List<Row> sortedRows, ReadSpec.TopRows top) {
+        Map<Bytes, Long> rowCounts = new HashMap<>();
+        return sortedRows.stream()
+                .filter(row ->
+                        rowCounts.merge(KeyCodec.encodeColumns(row, top.groupColumns()), 1L, Long::sum) <= top.limit())
+                .toList();
     }
 
     private void checkTimestampedChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
