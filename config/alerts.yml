@@ -77,3 +77,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A transaction, subscription or view on {{ $labels.instance }} has kept history for {{ $value | humanizeDuration }}. See pg_stat_activity."
+      - alert: TidemarkLogNotTruncated
+        expr: min_over_time(tidemark_log_size_bytes[15m]) > 4 * 1024 ^ 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The log on {{ $labels.instance }} stays above {{ $value | humanize1024 }}B. 'tidemark cluster status' says whether it waits for workers or for the archive."
+      - alert: TidemarkArchiveBehind
+        expr: min by (cluster) (tidemark_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive is more than a minute behind. Repair it before the log's disks force a gap; 'tidemark cluster status' gives the cause."
+      - alert: TidemarkArchiveFailing
+        expr: max by (cluster) (tidemark_archive_failing) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes to the archive fail. 'tidemark cluster status' gives the cause."
+      - alert: TidemarkArchiveGap
+        expr: min by (cluster) (tidemark_archive_gap_age_seconds) < 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The archived log has a gap that started {{ $value | humanizeDuration }} ago. 'tidemark backup list' shows which times can be restored."
+      # This is also true while there is no base backup. Raise the bound if you raise archive-base-hours.
+      - alert: TidemarkArchiveBaseBackupOld
+        expr: min by (cluster) (tidemark_archive_base_age_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive has no recent base backup, so a restore is slow or impossible. 'tidemark cluster status' gives the cause."

@@ -43,6 +43,9 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
     /** The current class of each type that is encoded at the top level of a file, a log record, a stored row or opaque bytes in a message. */
     private static final Map<String, String> ROOT_CLASSES = Map.ofEntries(
+            Map.entry("archive-base", "server.archive.BaseBackup"),
+            Map.entry("archive-entry", "log.LogEntry"),
+            Map.entry("archive-run-data", "server.archive.BaseBackup$RunData"),
             Map.entry("backup-record", "server.backup.BackupRecord"),
             Map.entry("bytes-carried-read", "commit.change.CarriedRead"),
             Map.entry("bytes-leadership", "log.Leadership"),

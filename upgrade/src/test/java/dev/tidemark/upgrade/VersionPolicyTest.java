@@ -48,7 +48,9 @@ class VersionPolicyTest {
                 true,
                 List.of(),
                 FaultTolerance.NONE,
-                OWN_VERSIONS.min());
+                OWN_VERSIONS.min(),
+                "",
+                null);
 
         assertThat(VersionPolicy.computeTarget(OWN_VERSIONS, report)).isEqualTo(expectedVersion);
     }

@@ -20,6 +20,7 @@ import dev.tidemark.transport.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -74,6 +75,7 @@ public final class ClusterController {
     private boolean hasBeenAvailable;
 
     private boolean available;
+    private ArchiverElection archivers = new ArchiverElection();
     private FaultTolerance tolerance = FaultTolerance.NONE;
     private @Nullable PlacementPlan plan;
     private DiskPolicy disks = new DiskPolicy(Topology.UNINITIALIZED, Map.of());
@@ -107,6 +109,9 @@ public final class ClusterController {
         transport.register(
                 ControlProtocol.RENEW_LEASE,
                 status -> CompletableFuture.supplyAsync(() -> renewLease(status), executor));
+        transport.register(
+                ControlProtocol.REPORT_ARCHIVER,
+                report -> CompletableFuture.supplyAsync(() -> acceptArchiverReport(report), executor));
         executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -164,7 +169,24 @@ public final class ClusterController {
                 isAvailable && createPlacement(registered, health).isBalanced(),
                 isAvailable ? createPlacement(registered, health).listWaitReasons(required) : List.of(),
                 FaultTolerance.assess(topology, health, log, options.replicationFactor()),
-                log.getState().catalog().clusterVersion());
+                log.getState().catalog().clusterVersion(),
+                log.getLogId(),
+                archivers.getStatus());
+    }
+
+    /** A replica outside the Raft group has no current state to start a base backup from. */
+    ControlProtocol.ArchiverAssignment acceptArchiverReport(ControlProtocol.ArchiverReport report) {
+        Map<Integer, Node> nodes = getStateAsLeader().topology().nodes();
+        if (!(nodes.get(report.nodeId()) instanceof Node node)
+                || !log.getReplicas().contains(node.address())) {
+            return new ControlProtocol.ArchiverAssignment(
+                    0, Objects.requireNonNullElse(archivers.getStatus(), report.status()));
+        }
+        return archivers.acceptReport(
+                report,
+                nodeId -> nodes.get(nodeId) instanceof Node other
+                        && other.address().equals(log.getAddress()),
+                readMillis());
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {
@@ -261,6 +283,7 @@ public final class ClusterController {
                     Math.max(maxTruncationTimestamp, log.getState().lastTimestamp());
             hasBeenAvailable = false;
             plan = null;
+            archivers = new ArchiverElection();
             receipts.clear();
             pausedGateways.clearProbes();
             stalls.clearProgress();

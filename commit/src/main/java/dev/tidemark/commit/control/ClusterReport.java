@@ -4,6 +4,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.transport.NodeAddress;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's view of the cluster, for operators.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param nodes the nodes that have sent a heartbeat to this leader, by id
  * @param balanced whether every partition is fully replicated and none remains to be moved
  * @param waitReasons why partitions cannot move until a worker recovers or an operator acts
+ * @param archive null if the cluster has none
  */
 public record ClusterReport(
         Topology topology,
@@ -21,7 +23,9 @@ public record ClusterReport(
         boolean balanced,
         List<String> waitReasons,
         FaultTolerance tolerance,
-        int clusterVersion) {
+        int clusterVersion,
+        String logId,
+        @Nullable ArchiveStatus archive) {
     /** The last heartbeat of a node and its age. */
     public record NodeReport(Heartbeat heartbeat, long ageMillis) {
         static final long LIVENESS_TIMEOUT_MILLIS = 2_000;

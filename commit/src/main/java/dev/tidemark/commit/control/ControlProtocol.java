@@ -27,7 +27,17 @@ public final class ControlProtocol {
     public static final Endpoint<GatewayStatus, Empty> RENEW_LEASE =
             Endpoint.of("control.renew-lease", Lane.CONTROL, GatewayStatus.class, Empty.class);
 
+    /** Every log replica that has an archive calls it several times a second. */
+    public static final Endpoint<ArchiverReport, ArchiverAssignment> REPORT_ARCHIVER =
+            Endpoint.of("control.report-archiver", Lane.CONTROL, ArchiverReport.class, ArchiverAssignment.class);
+
     private ControlProtocol() {}
+
+    /** {@code isActive} is whether the node writes the archive; otherwise {@code status} is the last one that it was told. */
+    public record ArchiverReport(int nodeId, boolean isActive, ArchiveStatus status) {}
+
+    /** {@code nodeId} is the node that must write the archive, or 0. */
+    public record ArchiverAssignment(int nodeId, ArchiveStatus status) {}
 
     /** Sets the roles that a node should have. The controller then moves the work of its other roles elsewhere. */
     public record AssignRoles(int nodeId, Set<Topology.Role> roles) {}

@@ -97,7 +97,17 @@ public final class OutcomeRow {
 
     /** Returns {@code row} without the values that its statements returned. */
     public static Row removeResultRows(Row row) {
+        return createCompactRow(decode(row), getTimestamp(row));
+    }
+
+    /** As {@link #removeResultRows}, with only the transactions up to {@code timestamp}, which precedes the row's. Returns null if there are none. */
+    public static @Nullable Row retainOutcomesUpTo(Row row, long timestamp) {
         List<Outcome> outcomes = decode(row);
+        long retainedCount = outcomes.size() - (getTimestamp(row) - timestamp);
+        return retainedCount > 0 ? createCompactRow(outcomes.subList(0, (int) retainedCount), timestamp) : null;
+    }
+
+    private static Row createCompactRow(List<Outcome> outcomes, long lastTimestamp) {
         Outcome first = outcomes.getFirst();
         OutcomeRow compact = new OutcomeRow(first.id(), first.committed(), first.stageId());
         for (Outcome outcome : outcomes) {
@@ -110,7 +120,7 @@ public final class OutcomeRow {
                                 .encode());
             }
         }
-        return Objects.requireNonNull(compact.createInsertion(getTimestamp(row)).newRow());
+        return Objects.requireNonNull(compact.createInsertion(lastTimestamp).newRow());
     }
 
     public static long getTimestamp(Row row) {

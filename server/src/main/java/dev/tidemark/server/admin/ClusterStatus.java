@@ -1,5 +1,6 @@
 package dev.tidemark.server.admin;
 
+import com.google.common.collect.Streams;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -25,20 +26,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zoneFailuresSurvived null without a log leader, like {@code clusterVersion}
  * @param supportedVersions by the id of each node that is reporting to the leader
+ * @param archive null without an archive or a log leader
  */
 record ClusterStatus(
         List<NodeSummary> nodes,
         @JsonProperty("zone_failures_survived") @Nullable Integer zoneFailuresSurvived,
         @JsonProperty("cluster_version") @Nullable Integer clusterVersion,
         @JsonProperty("supported_versions") Map<Integer, VersionRange> supportedVersions,
+        @Nullable ArchiveSummary archive,
         List<String> warnings) {
     /** With up to this many hosts, a partition's three replicas are on all of them, whatever their zones. */
     private static final int MAX_HOST_COUNT_WITHOUT_ZONES = 3;
 
     /** {@code report} is null if no log leader has answered. */
     static ClusterStatus create(List<NodeSummary> nodes, @Nullable ClusterReport report) {
+        ArchiveSummary archive = report == null ? null : ArchiveSummary.create(report);
         return report == null
-                ? new ClusterStatus(nodes, null, null, Map.of(), List.of())
+                ? new ClusterStatus(nodes, null, null, Map.of(), null, List.of())
                 : new ClusterStatus(
                         nodes,
                         report.tolerance().getZoneFailureCount(),
@@ -46,9 +50,11 @@ record ClusterStatus(
                         new TreeMap<>(Maps.transformValues(
                                 Maps.filterValues(report.nodes(), NodeReport::isLive),
                                 node -> node.heartbeat().supportedVersions())),
-                        Stream.concat(
+                        archive,
+                        Streams.concat(
                                         listWarnings(report.topology(), report.tolerance()).stream(),
-                                        checkVersion(report))
+                                        checkVersion(report),
+                                        archive == null ? Stream.empty() : archive.listWarnings().stream())
                                 .toList());
     }
 
@@ -72,6 +78,7 @@ record ClusterStatus(
         return NodeSummary.formatTable(nodes)
                 + (zoneFailuresSurvived == null ? "" : "zone failures survived: %d\n".formatted(zoneFailuresSurvived))
                 + formatVersions()
+                + (archive == null ? "" : archive.formatText())
                 + warnings.stream().map("warning: %s\n"::formatted).collect(Collectors.joining());
     }
 

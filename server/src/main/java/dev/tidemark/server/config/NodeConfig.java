@@ -3,6 +3,8 @@ package dev.tidemark.server.config;
 import dev.tidemark.commit.control.ControlOptions;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.server.archive.ArchiveLocation;
+import dev.tidemark.server.archive.ArchiveOptions;
 import dev.tidemark.server.security.SecurityDirectory;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.NettyTransport;
@@ -11,6 +13,7 @@ import dev.tidemark.transport.PeerOptions;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone null if it is not set
  * @param security null only if the node listens on loopback
+ * @param archive null if it is not set
  * @param maxDiskBytes 0 for no limit
  */
 public record NodeConfig(
@@ -45,6 +49,7 @@ public record NodeConfig(
         Map<NodeAddress, NodeAddress> peerRoutes,
         @Nullable SecurityDirectory security,
         ControlOptions control,
+        @Nullable ArchiveOptions archive,
         long maxDiskBytes,
         int maxSessionCount,
         @Nullable Path pidFile) {
@@ -78,6 +83,7 @@ public record NodeConfig(
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, last) -> last)),
                 securityPath == null ? null : new SecurityDirectory(securityPath),
                 parseControlOptions(settings),
+                parseArchiveOptions(settings),
                 parseMaxDiskBytes(settings),
                 settings.getNumber(NodeSetting.MAX_SESSIONS, 1, Integer.MAX_VALUE),
                 settings.findPath(NodeSetting.PID_FILE));
@@ -130,6 +136,26 @@ public record NodeConfig(
                 settings.getSeconds(NodeSetting.WORKER_DOWN_SECONDS),
                 settings.getSeconds(NodeSetting.HISTORY_RETENTION_SECONDS),
                 settings.getSeconds(NodeSetting.OUTCOME_RETENTION_SECONDS));
+    }
+
+    private static @Nullable ArchiveOptions parseArchiveOptions(Settings settings) {
+        String text = settings.getText(NodeSetting.ARCHIVE);
+        if (text.isEmpty()) {
+            return null;
+        }
+        ArchiveLocation location;
+        try {
+            location = ArchiveLocation.parse(
+                    text,
+                    () -> Objects.requireNonNull(settings.findPath(NodeSetting.ARCHIVE)),
+                    settings.findPath(NodeSetting.ARCHIVE_CREDENTIALS));
+        } catch (IllegalArgumentException invalid) {
+            throw settings.createError(NodeSetting.ARCHIVE, String.valueOf(invalid.getMessage()));
+        }
+        return new ArchiveOptions(
+                location,
+                Duration.ofHours(settings.getNumber(NodeSetting.ARCHIVE_BASE_HOURS, 1, Short.MAX_VALUE)),
+                Duration.ofDays(settings.getNumber(NodeSetting.ARCHIVE_RETENTION_DAYS, 1, Short.MAX_VALUE)));
     }
 
     private static long parseMaxDiskBytes(Settings settings) {

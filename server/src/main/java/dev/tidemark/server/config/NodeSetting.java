@@ -31,6 +31,12 @@ public enum NodeSetting {
     HISTORY_RETENTION_SECONDS("60", "how long past timestamps stay readable"),
     OUTCOME_RETENTION_SECONDS(
             "600", "for how much serving time timed request ids, session outcomes and result rows are kept"),
+    ARCHIVE(
+            "",
+            "a directory that the log replicas share, or http[s]://HOST[:PORT]/BUCKET[/PREFIX] on an S3-compatible server"),
+    ARCHIVE_CREDENTIALS("", "a file with the access-key-id, secret-access-key and region for the archive's bucket"),
+    ARCHIVE_BASE_HOURS("24", "the number of hours between the archive's base backups"),
+    ARCHIVE_RETENTION_DAYS("7", "for how many days past times stay restorable from the archive"),
     MAX_DISK_MB("0", "the most disk space that data-dir may take, or 0 for all of its file system"),
     MAX_SESSIONS("20000", "the most client sessions on this gateway"),
     PID_FILE("", "a file that holds the process id and is locked while the node runs");

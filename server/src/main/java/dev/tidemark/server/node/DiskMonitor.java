@@ -75,6 +75,19 @@ final class DiskMonitor implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Returns the free space above the watermark on the volume of this node's log replica. */
+    long computeSpareLogBytes() {
+        DiskReport current = report;
+        DiskReport.VolumeStatus volume = Objects.requireNonNull(current.log());
+        Watermarks watermarks = new Watermarks(volume.totalBytes());
+        return volume.freeBytes()
+                - (current.worker() instanceof DiskReport.WorkerStatus status
+                                && status.volume().id().equals(volume.id())
+                        ? watermarks.getGrowthBytes(
+                                status.usage().mergeBytes(), status.usage().tableBytes())
+                        : watermarks.getGrowthBytes(0, 0));
+    }
+
     /** Returns what a lack of space prevents, or an empty string. */
     String describeShortage() {
         if (report.worker() instanceof DiskReport.WorkerStatus status

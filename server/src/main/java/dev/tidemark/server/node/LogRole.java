@@ -136,6 +136,10 @@ final class LogRole implements ControlledLog, AutoCloseable {
         sequencer.setDiskLimits(limits);
     }
 
+    long getSizeBytes() {
+        return log.getStatus().sizeBytes();
+    }
+
     void allowTruncation(long timestamp) {
         log.allowTruncation(timestamp);
     }

@@ -11,6 +11,10 @@ import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.GatewayOptions;
 import dev.tidemark.log.feed.RemoteLogFeed;
+import dev.tidemark.server.archive.ArchiveHold;
+import dev.tidemark.server.archive.ArchiveMetrics;
+import dev.tidemark.server.archive.ArchiveOptions;
+import dev.tidemark.server.archive.Archiver;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.node.NodeStatus.State;
 import dev.tidemark.server.support.OperatorException;
@@ -51,6 +55,8 @@ final class NodeServer implements AutoCloseable {
     private final @Nullable LogRole log;
     private final @Nullable Worker worker;
     private final DiskMonitor diskMonitor;
+    private final @Nullable Archiver archiver;
+    private final ArchiveHold archiveHold = new ArchiveHold();
     private final QueryResources resources;
     private final @Nullable GatewayOptions gatewayOptions;
     private volatile @Nullable GatewayRole gateway;
@@ -90,6 +96,9 @@ final class NodeServer implements AutoCloseable {
                 ? register(openWorker(budget, disks.getWorkerVolume(), resources.memory()))
                 : null;
         diskMonitor = register(new DiskMonitor(disks, log, worker, registry));
+        archiver = log != null && config.archive() instanceof ArchiveOptions options
+                ? register(startArchiver(options, log))
+                : null;
         gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config, this::getAcceptedLogId) : null;
         startHeartbeats();
         startGateway();
@@ -130,6 +139,19 @@ final class NodeServer implements AutoCloseable {
                 new RemoteLogFeed(transport, controller::getLogReplicas, config.id()),
                 registry,
                 directory.isWorkerDirectoryVerified());
+    }
+
+    private Archiver startArchiver(ArchiveOptions options, LogRole replica) {
+        Archiver started = new Archiver(
+                config.id(),
+                options,
+                replica,
+                new RemoteLogFeed(transport, controller::getLogReplicas, config.id()),
+                transport,
+                controller::getLeaderClient);
+        ArchiveMetrics.registerGauges(
+                registry, started::getStatus, () -> replica.getState().lastTimestamp());
+        return started;
     }
 
     private synchronized void startGateway() {
@@ -250,7 +272,15 @@ final class NodeServer implements AutoCloseable {
                     .reduce(0, Math::max);
         }
         if (log != null) {
-            log.allowTruncation(response.truncationTimestamp());
+            long archiveLimit = archiver == null
+                    ? Long.MAX_VALUE
+                    : archiveHold.computeTruncationLimit(
+                            archiver.getStatus().archivedTimestamp(),
+                            response.lastTimestamp(),
+                            log.getSizeBytes(),
+                            diskMonitor.computeSpareLogBytes(),
+                            System.nanoTime());
+            log.allowTruncation(Math.min(response.truncationTimestamp(), archiveLimit));
         }
     }
 

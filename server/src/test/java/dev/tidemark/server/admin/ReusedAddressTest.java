@@ -30,8 +30,8 @@ class ReusedAddressTest {
     @Test
     void drainedNodeDoesNotGetTheVoteOfItsSuccessor() {
         Topology topology = new Topology(1, Map.of(4, DRAINED, 5, SUCCESSOR), List.of());
-        ClusterReport report =
-                new ClusterReport(topology, List.of(ADDRESS), Map.of(), 0, true, List.of(), FaultTolerance.NONE, 0);
+        ClusterReport report = new ClusterReport(
+                topology, List.of(ADDRESS), Map.of(), 0, true, List.of(), FaultTolerance.NONE, 0, "", null);
 
         assertThat(MembershipChange.isLogReplica(report, 4)).isFalse();
         assertThat(MembershipChange.isLogReplica(report, 5)).isTrue();

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
-import dev.tidemark.core.codec.Codec;
 import dev.tidemark.server.backup.BackupRecord;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +66,7 @@ class BackupTest {
         try (TestCluster target = TestCluster.start(1, "partitions=5");
                 Connection connection = target.connect()) {
             byte[] contents = Files.readAllBytes(file);
-            assertThat(decompressBackup(contents)).contains("Ada").doesNotContain("SECRET");
+            assertThat(decompressBackup(file)).contains("Ada").doesNotContain("SECRET");
             Path damagedFile = Files.write(directory.resolve("damaged"), Arrays.copyOf(contents, contents.length - 1));
             assertThat(runBackupCommand("restore", damagedFile, target).errorOutput())
                     .contains("it is truncated");
@@ -88,13 +87,11 @@ class BackupTest {
     }
 
     /** Returns all bytes of a backup, followed by the decompressed data of its blocks. */
-    private static String decompressBackup(byte[] contents) {
+    private static String decompressBackup(Path file) throws IOException {
         ByteArrayOutputStream expanded = new ByteArrayOutputStream();
-        expanded.writeBytes(contents);
-        for (ByteBuffer input = ByteBuffer.wrap(contents).position(2 * Integer.BYTES); input.hasRemaining(); ) {
-            byte[] encoded = new byte[input.getInt()];
-            input.position(input.position() + Integer.BYTES).get(encoded);
-            if (Codec.of(BackupRecord.class).decode(encoded) instanceof BackupRecord.CompressedRows block) {
+        expanded.writeBytes(Files.readAllBytes(file));
+        for (BackupRecord record : Archives.readRecords(file)) {
+            if (record instanceof BackupRecord.CompressedRows block) {
                 expanded.writeBytes(Zstd.decompress(block.data().getArray(), block.byteCount()));
             }
         }

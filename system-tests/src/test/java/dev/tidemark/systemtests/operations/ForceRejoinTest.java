@@ -9,26 +9,32 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ForceRejoinTest {
-    /** Node 1 keeps running with what it has cached from the lost entries, and node 2 restarts from a checkpoint that contains them. */
+    /** Node 1 keeps running with what it has cached from the lost entries, and node 2 restarts from a checkpoint that contains them. The archive has them too. */
     @Test
-    void continuesFromTheSurvivingLogWhenOtherNodesAreAhead() throws Exception {
+    void continuesFromTheSurvivingLogWhenOtherNodesAreAhead(@TempDir Path directory) throws Exception {
         Set<Role> serving = Set.of(Role.GATEWAY, Role.WORKER);
         Set<Role> log = Set.of(Role.LOG);
-        try (TestCluster cluster = TestCluster.start(List.of(serving, serving, log, log, log), false, "partitions=2")) {
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        try (TestCluster cluster = TestCluster.start(
+                List.of(serving, serving, log, log, log), false, "partitions=2", "archive=" + archive)) {
             execute(cluster, 1, "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY, amount int)");
             execute(cluster, 1, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)");
             execute(cluster, 1, "CREATE INDEX ON accounts (balance)");
             execute(cluster, 1, "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
+            Archives.waitUntilRestorable(cluster);
             // Without node 4, a commit proves that node 3 has everything so far.
             cluster.killNodes(4);
             execute(cluster, 1, "UPDATE accounts SET balance = 2");
@@ -38,6 +44,7 @@ class ForceRejoinTest {
             execute(cluster, 1, "UPDATE accounts SET balance = 3 WHERE id <= 50");
             execute(cluster, 1, "CREATE TABLE lost AS SELECT 1 AS id");
             assertThat(queryLong(cluster, 2, "SELECT count(*) FROM lost")).isOne();
+            long lostTimestamp = Archives.waitUntilRestorable(cluster).archivedTimestamp();
             stopWorkerAndWipeMajority(cluster);
 
             Path configFile = cluster.getLocalCluster().getDirectory().resolve("conf/node-1.properties");
@@ -61,6 +68,19 @@ class ForceRejoinTest {
             }
             assertThat(queryLong(cluster, 1, "SELECT count(DISTINCT id) FROM events"))
                     .isEqualTo(10);
+            verifyArchive(cluster, lostTimestamp, directory.resolve("exported"));
+        }
+    }
+
+    /** The archive holds lost entries up to {@code lostTimestamp}, but restores only the surviving history. */
+    private static void verifyArchive(TestCluster cluster, long lostTimestamp, Path file) throws Exception {
+        Archives.waitUntilRestorable(cluster);
+        for (Object time : List.of(lostTimestamp, "latest")) {
+            Archives.exportBackup(cluster, time, file).getSuccessfulOutput();
+            Map<String, List<String>> tables = Archives.readTables(file);
+            assertThat(tables.get("accounts")).hasSize(100).allMatch(row -> row.endsWith(", 2]"));
+            assertThat(tables.get("events")).hasSize(time.equals("latest") ? 10 : 0);
+            assertThat(tables.get("lost")).isEqualTo(time.equals("latest") ? List.of() : null);
         }
     }
 

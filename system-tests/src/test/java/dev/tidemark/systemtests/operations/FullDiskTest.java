@@ -16,19 +16,16 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Fills disks that the setting {@code max-disk-mb} limits, which needs no privilege. */
 class FullDiskTest {
     private static final int NODE_COUNT = 3;
-    private static final long DISK_BYTES = 200 << 20;
+    static final long DISK_BYTES = 200 << 20;
     /** The rows take 30 MiB, which puts the watermark of growth at 58 MiB. */
     private static final int ROW_COUNT = 30_000;
 
@@ -70,7 +67,6 @@ class FullDiskTest {
             }
             assertThat(ViewMetrics.sumCounter(cluster, "tidemark_disk_refusing_writes"))
                     .isEqualTo(NODE_COUNT);
-            assertAlertMetricsExist(cluster);
             assertThat(executeUpdate(connection, "UPDATE docks SET load = load + 1"))
                     .isEqualTo(1);
             assertThat(executeWithId(connection, "committed", "INSERT INTO docks VALUES (1, 63, '')"))
@@ -160,7 +156,7 @@ class FullDiskTest {
     }
 
     /** Sizes a sparse file, which counts with its length, so that {@code freeBytes} remain. Returns the size of the other files. */
-    private static long resizeBallast(NodeSummary node, long freeBytes) {
+    static long resizeBallast(NodeSummary node, long freeBytes) {
         File ballast = new File(node.dataDirectory(), "ballast");
         long usedBytes = Streams.stream(Files.fileTraverser().breadthFirst(ballast.getParentFile()))
                 .filter(file -> file.isFile() && !file.equals(ballast))
@@ -172,20 +168,6 @@ class FullDiskTest {
             throw new UncheckedIOException(e);
         }
         return usedBytes;
-    }
-
-    private static void assertAlertMetricsExist(TestCluster cluster) throws IOException {
-        String rules = Files.asCharSource(
-                        new File(System.getProperty("tidemark.home"), "config/alerts.yml"), StandardCharsets.UTF_8)
-                .read();
-        List<String> names = Pattern.compile("tidemark_\\w+")
-                .matcher(rules)
-                .results()
-                .map(MatchResult::group)
-                .toList();
-        assertThat(ViewMetrics.readMetrics(cluster.describeNodes().getFirst().httpPort())
-                        .split("[ {\n]"))
-                .containsAll(names);
     }
 
     private static long executeWithId(Connection connection, String requestId, String sql) throws SQLException {

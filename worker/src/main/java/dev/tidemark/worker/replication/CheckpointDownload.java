@@ -35,8 +35,6 @@ record CheckpointDownload(
         BooleanSupplier shouldStop,
         AtomicLong copiedBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
-    private static final long OPEN_TIMEOUT_MILLIS = 2_000;
-    private static final long READ_TIMEOUT_MILLIS = 10_000;
 
     /**
      * Returns whether {@code directory} now holds a verified, durable checkpoint newer than {@code afterTimestamp}.
@@ -46,21 +44,10 @@ record CheckpointDownload(
      * @throws DiskFullException if the checkpoint does not fit
      */
     boolean tryCopy(NodeAddress peer, long afterTimestamp, LongConsumer startListener) throws IOException {
-        try {
-            var request = new CheckpointProtocol.OpenRequest(partition, afterTimestamp);
-            switch (transport
-                    .call(peer, CheckpointProtocol.OPEN, request, OPEN_TIMEOUT_MILLIS)
-                    .join()) {
-                case CheckpointProtocol.Refused refused ->
-                    LOGGER.debug("{} has no checkpoint of partition {}: {}", peer, partition, refused.reason());
-                case CheckpointProtocol.Offered offered -> {
-                    try {
-                        claimAndCopy(peer, offered, startListener);
-                    } finally {
-                        transport.call(peer, CheckpointProtocol.CLOSE, offered.lease(), OPEN_TIMEOUT_MILLIS);
-                    }
-                    return true;
-                }
+        try (RemoteCheckpoint offered = RemoteCheckpoint.tryOpen(transport, peer, partition, afterTimestamp)) {
+            if (offered != null) {
+                claimAndCopy(offered, startListener);
+                return true;
             }
         } catch (CompletionException | CancellationException | CorruptDataException e) {
             LOGGER.warn("copying partition {} from {} failed: {}", partition, peer, e.getMessage());
@@ -69,61 +56,51 @@ record CheckpointDownload(
         return false;
     }
 
-    private void claimAndCopy(NodeAddress peer, CheckpointProtocol.Offered offered, LongConsumer startListener)
-            throws IOException {
-        if (!space.tryClaim(offered.byteCount(), true)) {
+    private void claimAndCopy(RemoteCheckpoint offered, LongConsumer startListener) throws IOException {
+        if (!space.tryClaim(offered.getByteCount(), true)) {
             Directories.deleteAtomically(obsoleteDirectory, directory);
-            if (!space.tryClaim(offered.byteCount(), true)) {
+            if (!space.tryClaim(offered.getByteCount(), true)) {
                 throw new DiskFullException(directory, space.getFreeBytes(), null);
             }
         }
         try {
-            startListener.accept(offered.manifest().timestamp());
-            copyCheckpoint(peer, offered);
+            startListener.accept(offered.getManifest().timestamp());
+            copyCheckpoint(offered);
         } finally {
-            space.releaseClaim(offered.byteCount());
+            space.releaseClaim(offered.getByteCount());
         }
     }
 
-    private void copyCheckpoint(NodeAddress peer, CheckpointProtocol.Offered offered) throws IOException {
+    private void copyCheckpoint(RemoteCheckpoint offered) throws IOException {
         Directories.deleteRecursively(directory);
         space.runMetadataWrite(directory, () -> Files.createDirectories(directory));
         try (RunDirectory runs = new RunDirectory(directory, Set.of(), () -> 0)) {
-            for (long runId : offered.manifest().collectRunIds()) {
-                copyRun(peer, offered.lease(), runId);
+            for (long runId : offered.getManifest().collectRunIds()) {
+                copyRun(offered, runId);
                 try {
                     Run run = runs.openRun(runId);
                     run.verifyBlocks();
                     run.sync(space, () -> false);
                 } catch (CorruptDataException e) {
-                    var request = new CheckpointProtocol.VerifyRun(partition, runId);
-                    transport.call(peer, CheckpointProtocol.VERIFY, request, READ_TIMEOUT_MILLIS);
+                    offered.requestVerification(runId);
                     throw e;
                 }
             }
         }
-        Manifest.getFile(directory).write(offered.manifest(), space);
+        Manifest.getFile(directory).write(offered.getManifest(), space);
     }
 
-    private void copyRun(NodeAddress peer, CheckpointProtocol.Lease lease, long runId) throws IOException {
+    private void copyRun(RemoteCheckpoint offered, long runId) throws IOException {
         Path file = RunDirectory.getFile(directory, runId);
         space.runMetadataWrite(file, () -> Files.createFile(file));
         try (OutputStream output = Files.newOutputStream(file)) {
-            long offset = 0;
-            CheckpointProtocol.RunPart part;
-            do {
+            offered.readRun(runId, part -> {
                 if (shouldStop.getAsBoolean()) {
                     throw new CancellationException("the replica is stopping");
                 }
-                var request = new CheckpointProtocol.ReadRun(lease, runId, offset);
-                part = transport
-                        .call(peer, CheckpointProtocol.READ, request, READ_TIMEOUT_MILLIS)
-                        .join();
-                byte[] data = part.data().getArray();
-                space.runWrite(directory, data.length, () -> output.write(data));
-                offset += part.data().getLength();
-                copiedBytes.addAndGet(part.data().getLength());
-            } while (offset < part.fileBytes());
+                space.runWrite(directory, part.getLength(), () -> output.write(part.getArray()));
+                copiedBytes.addAndGet(part.getLength());
+            });
         }
     }
 }

@@ -1,0 +1,72 @@
+package dev.tidemark.server.archive;
+
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.log.LogEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The segments of the log {@code logId}. A name consists of the last timestamp and the one before the first, so names sort by their end. */
+record LogSegments(ObjectStore store, String logId) {
+    private static final Codec<LogEntry> CODEC = Codec.of(LogEntry.class);
+    private static final Pattern NAME_SYNTAX = Pattern.compile("(\\d{19})-(\\d{19})");
+
+    /** Identifies the segment with the entries in {@code (previousTimestamp, lastTimestamp]}. */
+    record SegmentName(long previousTimestamp, long lastTimestamp) {}
+
+    static String formatTimestamp(long timestamp) {
+        return String.format(Locale.ROOT, "%019d", timestamp);
+    }
+
+    void writeSegment(List<LogEntry> entries) throws IOException {
+        SegmentName name = new SegmentName(
+                entries.getFirst().previousTimestamp(), entries.getLast().lastTimestamp());
+        ArchiveFormat.writeRecords(store, formatKey(name), CODEC, entries);
+    }
+
+    List<LogEntry> readSegment(SegmentName name) throws IOException {
+        return ArchiveFormat.readRecords(store, formatKey(name), CODEC);
+    }
+
+    /** Returns the segments that end at or after {@code minTimestamp}, in the order of their ends. */
+    List<SegmentName> listSegments(long minTimestamp) throws IOException {
+        List<SegmentName> names = new ArrayList<>();
+        for (String name : store.listNames(getDirectory(), formatTimestamp(minTimestamp))) {
+            Matcher matcher = NAME_SYNTAX.matcher(name);
+            if (matcher.matches()) {
+                names.add(new SegmentName(Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(1))));
+            }
+        }
+        return names;
+    }
+
+    /** Returns the end of the newest segment, or 0 if there is none. It lists fewer names if {@code expectedTimestamp} is close below that. */
+    long findLastTimestamp(long expectedTimestamp) throws IOException {
+        List<SegmentName> names = listSegments(expectedTimestamp);
+        if (names.isEmpty()) {
+            return expectedTimestamp == 0 ? 0 : findLastTimestamp(0);
+        }
+        return names.getLast().lastTimestamp();
+    }
+
+    /** Deletes the segments that end before {@code timestamp}, oldest first, and what interrupted writes have left of them. */
+    void deleteSegmentsBefore(long timestamp) throws IOException {
+        String firstRetainedName = formatTimestamp(timestamp);
+        for (String name : store.listNames(getDirectory(), "")) {
+            if (NAME_SYNTAX.matcher(name).lookingAt() && name.compareTo(firstRetainedName) < 0) {
+                store.deleteObject(getDirectory() + name);
+            }
+        }
+    }
+
+    private String formatKey(SegmentName name) {
+        return getDirectory() + formatTimestamp(name.lastTimestamp()) + "-" + formatTimestamp(name.previousTimestamp());
+    }
+
+    private String getDirectory() {
+        return logId + "/log/";
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.server.archive;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Stores objects in a bucket of an S3-compatible server. */
+final class S3Store implements ObjectStore {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    /** Everything that the library would look up in profiles, the environment or a metadata service is set, so it contacts only {@code endpoint}. */
+    S3Store(URI endpoint, String region, AwsCredentialsProvider credentials, String bucket, String prefix) {
+        this.bucket = bucket;
+        this.prefix = prefix;
+        client = S3Client.builder()
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                .region(Region.of(region))
+                .credentialsProvider(credentials)
+                .defaultsMode(DefaultsMode.STANDARD)
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
+                .disableS3ExpressSessionAuth(true)
+                // Many other servers refuse the trailing checksums of Amazon S3. Each object has a checksum of its own.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(configuration -> configuration
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useSystemPropertyValues(false)
+                                .useEnvironmentVariableValues(false)
+                                .build()))
+                .build();
+    }
+
+    @Override
+    public void writeObject(String key, byte[] contents) throws IOException {
+        callServer(() ->
+                client.putObject(request -> request.bucket(bucket).key(prefix + key), RequestBody.fromBytes(contents)));
+    }
+
+    @Override
+    public byte[] readObject(String key) throws IOException {
+        return callServer(
+                () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + key))
+                        .asByteArrayUnsafe());
+    }
+
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
+        String path = prefix + directory;
+        return callServer(() -> client
+                .listObjectsV2Paginator(request -> request.bucket(bucket)
+                        .prefix(path)
+                        .delimiter("/")
+                        .startAfter(afterName.isEmpty() ? null : path + afterName))
+                .stream()
+                .flatMap(page -> Stream.concat(
+                        page.contents().stream().map(S3Object::key),
+                        page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(path.length()).replace("/", ""))
+                .filter(name -> !name.isEmpty())
+                .sorted()
+                .toList());
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        callServer(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private static <T> T callServer(Supplier<T> call) throws IOException {
+        try {
+            return call.get();
+        } catch (SdkException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tidemark.server.archive;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** A store whose writes fail, before or after they take effect, whenever {@link #failsNow} says so. */
+final class MemoryStore implements ObjectStore {
+    final TreeMap<String, byte[]> objects = new TreeMap<>();
+    BooleanSupplier failsNow = () -> false;
+
+    @Override
+    public void writeObject(String key, byte[] contents) throws IOException {
+        injectFailure();
+        objects.put(key, contents);
+        injectFailure();
+    }
+
+    @Override
+    public byte[] readObject(String key) throws IOException {
+        if (!objects.containsKey(key)) {
+            throw new NoSuchFileException(key);
+        }
+        return objects.get(key);
+    }
+
+    @Override
+    public List<String> listNames(String directory, String afterName) {
+        return objects.tailMap(directory + afterName, false).keySet().stream()
+                .takeWhile(key -> key.startsWith(directory))
+                .map(key -> key.substring(directory.length()))
+                .toList();
+    }
+
+    @Override
+    public void deleteObject(String key) {
+        objects.remove(key);
+    }
+
+    private void injectFailure() throws IOException {
+        if (failsNow.getAsBoolean()) {
+            throw new IOException("injected failure");
+        }
+    }
+}
