@@ -17,6 +17,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a {@link LiveTransaction}, with its dataflow and its change set. Not thread-safe. */
@@ -53,8 +54,14 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     public static LiveStatement create(ExecutablePlan plan, StatementContext context, @Nullable UpdateCursor input) {
+        return createWithInputOpener(plan, context, input == null ? null : () -> input);
+    }
+
+    /** Returns a statement that calls {@code inputOpener} once for each evaluation. */
+    public static LiveStatement createWithInputOpener(
+            ExecutablePlan plan, StatementContext context, @Nullable Supplier<UpdateCursor> inputOpener) {
         return new LiveStatement(
-                plan, new StatementInputs(context, input, new ArrayList<>(0)), new Evaluation.Pending());
+                plan, new StatementInputs(context, inputOpener, new ArrayList<>(0)), new Evaluation.Pending());
     }
 
     /** Returns a statement that repeats an evaluation which drew {@code sequenceValues}. */

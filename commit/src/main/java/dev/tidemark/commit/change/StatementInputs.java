@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the evaluations of one statement read. A new evaluation gets the sequence values and system rows of the first. Not thread-safe. */
 final class StatementInputs {
     private final StatementContext context;
-    private final @Nullable UpdateCursor input;
+    private final @Nullable Supplier<UpdateCursor> inputOpener;
 
     /** Every sequence value drawn so far. A new evaluation reuses them, on the gateway and in the sequencer. */
     private final List<DrawnValue> sequenceValues;
@@ -31,9 +32,10 @@ final class StatementInputs {
     /** What the first evaluation read of system relations, which are not validated. */
     private @Nullable Map<Row, List<Row>> systemRows;
 
-    StatementInputs(StatementContext context, @Nullable UpdateCursor input, List<DrawnValue> sequenceValues) {
+    StatementInputs(
+            StatementContext context, @Nullable Supplier<UpdateCursor> inputOpener, List<DrawnValue> sequenceValues) {
         this.context = context;
-        this.input = input;
+        this.inputOpener = inputOpener;
         this.sequenceValues = sequenceValues;
     }
 
@@ -118,7 +120,11 @@ final class StatementInputs {
 
         @Override
         public UpdateCursor openInput() {
-            return Objects.requireNonNull(input);
+            if (inputOpener == null) {
+                // No commit request carries the input, so the sequencer sends the statement back to catch up.
+                throw new TooLargeException();
+            }
+            return inputOpener.get();
         }
 
         @Override

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * An {@link ClusterExecution} whose calls pass admission control and show in the session's activity. It stays open until its owner and every
  * cursor that it returned have released it, because a suspended portal can outlive a commit.
  */
-sealed class AdmittedExecution permits OpenTransaction {
+public sealed class AdmittedExecution permits OpenTransaction {
     final SessionResources resources;
     private final ClusterExecution execution;
     private boolean hasOnlyPointAccess = true;
@@ -51,7 +51,7 @@ sealed class AdmittedExecution permits OpenTransaction {
                 resources, resources.coordinator().beginDirectExecution(createOptions(resources, asOfTimestamp)));
     }
 
-    static TransactionOptions createOptions(SessionResources resources, @Nullable Long asOfTimestamp) {
+    public static TransactionOptions createOptions(SessionResources resources, @Nullable Long asOfTimestamp) {
         return new TransactionOptions(
                 asOfTimestamp,
                 resources.settings().getValues().replicaIndex(),

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A statement with all the work done that does not depend on its parameters. It is immutable, so sessions may share it.
  *
  * @param declaredTypes the parameter types that it was planned with
- * @param executables the plans that the coordinator runs: several for TRUNCATE, none for DDL and session commands
+ * @param executables the plans that the coordinator runs: several for TRUNCATE and INSERT ... AS OF, none for DDL and session commands
  * @param lockPlans the compiled {@link PlannedStatement#locks}
  * @param localQuery present if the gateway can evaluate the statement by itself
  * @param settingChanges the name, value and locality of each {@code set_config} call, by the index of its column in ascending order
@@ -64,7 +64,10 @@ public record CompiledStatement(
     private static List<? extends StatementPlan> listPlans(Action action) {
         return switch (action) {
             case Action.Query query -> List.of(query.plan());
-            case Action.Write write -> List.of(write.plan());
+            case Action.Write write ->
+                write.pastSource() == null
+                        ? List.of(write.plan())
+                        : List.of(write.plan(), write.pastSource().plan());
             case Action.Truncate truncate -> truncate.plans();
             case Action.CopyIn copy -> List.of(copy.plan());
             case Action.CopyOut copy -> List.of(copy.plan());

@@ -457,7 +457,11 @@ final class StatementExecutor {
                 StatementDigests.createDigest(resources.activity().getLogin(), portal, input),
                 portal.getPlan().onlyLooksUpRelations(),
                 null,
-                null);
+                null,
+                PastRows.findSource(portal.getPlan()) == null
+                        ? null
+                        : catalog ->
+                                new PastRows(resources, services.planCache(), portal.updatePlan(catalog), context));
         return takesLocks
                 ? LockingClauses.addTo(
                         statement,
@@ -467,7 +471,7 @@ final class StatementExecutor {
                 : statement;
     }
 
-    private static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {
+    static @Nullable Long evaluateTimestamp(@Nullable Expression expression, StatementContext context) {
         if (expression == null) {
             return null;
         }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param looksUpRelations whether DDL can change its result even if {@code namedColumns} is empty
  * @param readPosition present for a query that must not see the last buffered writes
  * @param locking present if the statement has locking clauses whose rows are not locked yet
+ * @param pastRows present for {@code INSERT ... AS OF}. It returns what opens the source for the plan of a catalog; unlike {@code input}, any number of times.
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
@@ -34,7 +35,8 @@ public record Statement(
         Digest digest,
         boolean looksUpRelations,
         @Nullable ReadPosition readPosition,
-        @Nullable LockingClauses locking) {
+        @Nullable LockingClauses locking,
+        @Nullable Function<Catalog, Supplier<UpdateCursor>> pastRows) {
     /** What identifies a statement in the outcome of its request id. */
     public interface Digest {
         /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
@@ -82,7 +84,7 @@ public record Statement(
             @Nullable UpdateCursor input,
             boolean hidesRowCount,
             Digest digest) {
-        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null, null);
+        this(planner, namedColumns, context, input, hidesRowCount, digest, false, null, null, null);
     }
 
     /** Creates a statement of the system, which no client resubmits. */
@@ -101,7 +103,10 @@ public record Statement(
     /** Returns the statement as planned under {@code catalog}, or as one that fails with its planning error. */
     public LiveStatement createLive(Catalog catalog) {
         try {
-            return LiveStatement.create(planner.apply(catalog), context, input);
+            ExecutablePlan plan = planner.apply(catalog);
+            return pastRows == null
+                    ? LiveStatement.create(plan, context, input)
+                    : LiveStatement.createWithInputOpener(plan, context, pastRows.apply(catalog));
         } catch (SqlException e) {
             return LiveStatement.createFailed(e.getError());
         }
@@ -109,7 +114,16 @@ public record Statement(
 
     public Statement withReadPosition(ReadPosition position) {
         return new Statement(
-                planner, namedColumns, context, input, hidesRowCount, digest, looksUpRelations, position, locking);
+                planner,
+                namedColumns,
+                context,
+                input,
+                hidesRowCount,
+                digest,
+                looksUpRelations,
+                position,
+                locking,
+                pastRows);
     }
 
     public Statement withLocking(StatementContext newContext, @Nullable LockingClauses clauses) {
@@ -122,6 +136,7 @@ public record Statement(
                 digest,
                 looksUpRelations,
                 readPosition,
-                clauses);
+                clauses,
+                pastRows);
     }
 }

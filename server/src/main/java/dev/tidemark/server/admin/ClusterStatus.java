@@ -1,9 +1,9 @@
 package dev.tidemark.server.admin;
 
-import com.google.common.collect.Streams;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultiset;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ClusterReport.NodeReport;

@@ -29,7 +29,7 @@ legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE 
 
 insert
     : INSERT INTO qualifiedName (AS identifier)? nameList? (OVERRIDING SYSTEM VALUE)?
-        (DEFAULT VALUES | query) onConflict? returning?
+        (DEFAULT VALUES | query (AS OF asOf=operand)?) onConflict? returning?
     ;
 onConflict
     : ON CONFLICT (nameList | ON CONSTRAINT identifier)?

@@ -6,6 +6,8 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.RetiredNames;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Parameter;
 import dev.tidemark.sql.function.CastContext;
@@ -86,6 +88,18 @@ public final class BindContext {
     /** Returns the positions of the table columns that the statement has named so far, for each of {@link #getDependencyIds}. */
     public Map<Integer, Set<Integer>> getNamedColumns() {
         return getNamedColumns(true);
+    }
+
+    /** Returns {@link #getNamedColumns()}, with a position for the column list of each table that the statement uses by position. */
+    public Map<Integer, Set<Integer>> collectColumnDependencies() {
+        Map<Integer, Set<Integer>> namedColumns = getNamedColumns();
+        namedColumns.forEach((id, positions) -> {
+            if (catalog.tables().get(id) instanceof TableDefinition table
+                    && implicitReferences.dependsOnColumnList(catalog, table)) {
+                positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION);
+            }
+        });
+        return namedColumns;
     }
 
     /** As {@link #getNamedColumns()}. A column that only a star stands for counts if {@code includesStars}. */

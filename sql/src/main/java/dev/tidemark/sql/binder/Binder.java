@@ -24,6 +24,9 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -81,6 +84,22 @@ public final class Binder {
     public BoundWrite bindInsert(DataStatement.Insert insert) {
         return bindWrite(
                 insert.target(), scope -> new InsertBinder(context, insert.target(), scope).bindInsert(insert));
+    }
+
+    /**
+     * {@code INSERT ... AS OF}.
+     *
+     * @param source yields the rows of the {@code Input} of {@code write}
+     * @param sourceColumns what the source names. The target is not among them, because it may be newer than the timestamp.
+     */
+    public record PastInsert(BoundWrite write, BoundQuery source, Map<Integer, Set<Integer>> sourceColumns) {}
+
+    public PastInsert bindPastInsert(DataStatement.Insert insert) {
+        return bindWrite(insert.target(), scope -> {
+            BoundQuery source = new QueryBinder(context).bindQuery(Objects.requireNonNull(insert.source()), scope);
+            Map<Integer, Set<Integer>> sourceColumns = context.collectColumnDependencies();
+            return new InsertBinder(context, insert.target(), scope).bindPastInsert(insert, source, sourceColumns);
+        });
     }
 
     public BoundWrite bindUpdate(DataStatement.Update update) {
@@ -174,7 +193,7 @@ public final class Binder {
         }
     }
 
-    private BoundWrite bindWrite(DataStatement.Target target, Function<Scope, BoundWrite> binding) {
+    private <T> T bindWrite(DataStatement.Target target, Function<Scope, T> binding) {
         return new QueryBinder(context).bindWithCommonTables(target.commonTables(), Scope.EMPTY, binding);
     }
 }

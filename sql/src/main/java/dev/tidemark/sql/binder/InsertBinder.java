@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Binds INSERT and COPY FROM: converts the given values, and completes each row with defaults. */
@@ -49,6 +50,30 @@ final class InsertBinder {
                     ? bindValues(insert, list, positions)
                     : bindQuery(insert, source, positions);
         }
+        return bindProposedRows(insert, rows);
+    }
+
+    /** The values are converted within {@code source}, so that its literals and parameters get the types of their columns. */
+    Binder.PastInsert bindPastInsert(
+            DataStatement.Insert insert, BoundQuery source, Map<Integer, Set<Integer>> sourceColumns) {
+        List<Integer> positions = RelationNames.getColumns(table, insert.columnNames());
+        checkWidth(insert, source.outputs().size(), positions);
+        List<Expression> outputs = IntStream.range(0, source.outputs().size())
+                .mapToObj(index -> convertValue(
+                        insert, positions.get(index), source.outputs().get(index)))
+                .toList();
+        List<Column> input = context.getPlanning()
+                .createColumns(outputs.stream().map(Expression::type).toList());
+        for (int index = 0; index < input.size(); index++) {
+            values.put(positions.get(index), input.get(index));
+        }
+        return new Binder.PastInsert(
+                bindProposedRows(insert, new Relation.Input(input)),
+                new BoundQuery(source.relation(), source.names(), outputs, source.order(), source.origins()),
+                sourceColumns);
+    }
+
+    private BoundWrite bindProposedRows(DataStatement.Insert insert, Relation rows) {
         Projection proposed = completeRows(rows);
         return insert.onConflict() == null
                 ? finishInsert(proposed)

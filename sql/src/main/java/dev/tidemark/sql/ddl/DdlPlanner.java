@@ -181,7 +181,7 @@ public final class DdlPlanner {
     private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
         return new Binder(context)
                 .bindInsert(new DataStatement.Insert(
-                        DataStatement.Target.of(create.name()), List.of(), false, create.query(), null))
+                        DataStatement.Target.of(create.name()), List.of(), false, create.query(), null, null))
                 .createPlan(context.getPlanning());
     }
 

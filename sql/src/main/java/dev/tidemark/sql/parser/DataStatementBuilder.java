@@ -114,6 +114,7 @@ final class DataStatementBuilder {
                     Tokens.getNames(insert.nameList()),
                     insert.OVERRIDING() != null,
                     insert.query() == null ? null : queries.buildQuery(insert.query()),
+                    expressions.buildOptional(insert.asOf),
                     buildOnConflict(insert.onConflict()));
         }
         if (context.update() != null) {

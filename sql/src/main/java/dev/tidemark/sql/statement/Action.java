@@ -24,8 +24,15 @@ public sealed interface Action {
     record Query(StatementPlan.Query plan, @Nullable Expression asOf, List<SettingChange> settingChanges)
             implements Action {}
 
-    /** INSERT, UPDATE, DELETE or TRUNCATE of one table. */
-    record Write(StatementPlan.Write plan) implements Action {}
+    /** INSERT, UPDATE, DELETE or TRUNCATE of one table. The rows of {@code pastSource} are the plan's {@code Input}. */
+    record Write(StatementPlan.Write plan, @Nullable PastSource pastSource) implements Action {
+        public Write(StatementPlan.Write plan) {
+            this(plan, null);
+        }
+    }
+
+    /** The query of {@code INSERT ... AS OF}, with the {@link PlannedStatement#namedColumns} of that query alone. */
+    record PastSource(StatementPlan.Query plan, Expression asOf, Map<Integer, Set<Integer>> namedColumns) {}
 
     /** TRUNCATE: one DELETE per table, all in one transaction. */
     record Truncate(List<StatementPlan.Write> plans) implements Action {}

@@ -59,13 +59,7 @@ final class DataStatementPlanner {
 
     PlannedStatement planStatement(DataStatement statement) {
         Action action = planAction(statement);
-        Map<Integer, Set<Integer>> namedColumns = context.getNamedColumns();
-        namedColumns.forEach((id, positions) -> {
-            if (context.getCatalog().tables().get(id) instanceof TableDefinition table
-                    && context.getImplicitReferences().dependsOnColumnList(context.getCatalog(), table)) {
-                positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION);
-            }
-        });
+        Map<Integer, Set<Integer>> namedColumns = context.collectColumnDependencies();
         if (action instanceof Action.Subscribe subscribe) {
             // Its retractions must match rows that were sent under an earlier catalog.
             if (!subscribe.snapshot() && subscribe.dependsOnColumnLists()) {
@@ -110,7 +104,7 @@ final class DataStatementPlanner {
     private Action planAction(DataStatement statement) {
         return switch (statement) {
             case DataStatement.Select select -> planSelect(select);
-            case DataStatement.Insert insert -> new Action.Write(planWrite(binder.bindInsert(insert)));
+            case DataStatement.Insert insert -> planInsert(insert);
             case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
             case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
             case DataStatement.Truncate truncate ->
@@ -165,6 +159,22 @@ final class DataStatementPlanner {
                         usedColumns);
             }
         };
+    }
+
+    private Action planInsert(DataStatement.Insert insert) {
+        if (insert.asOf() == null) {
+            return new Action.Write(planWrite(binder.bindInsert(insert)));
+        }
+        Binder.PastInsert bound = binder.bindPastInsert(insert);
+        if (!context.getLockedQueries().listRows().isEmpty()) {
+            throw SqlException.createUnsupported("a locking clause with AS OF");
+        }
+        return new Action.Write(
+                planWrite(bound.write()),
+                new Action.PastSource(
+                        planQuery(bound.source()),
+                        binder.bindScalar(insert.asOf(), SqlType.INT8, "AS OF"),
+                        bound.sourceColumns()));
     }
 
     private Action planSelect(DataStatement.Select select) {

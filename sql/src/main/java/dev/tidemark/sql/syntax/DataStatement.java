@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DataStatement extends StatementNode {
     record Select(QueryNode query, @Nullable ExpressionNode asOf) implements DataStatement {}
 
-    /** {@code source} is null for DEFAULT VALUES. */
+    /** {@code source} is null for DEFAULT VALUES, and is read at the timestamp {@code asOf} if that is present. */
     record Insert(
             Target target,
             List<String> columnNames,
             boolean overridingSystemValue,
             @Nullable QueryNode source,
+            @Nullable ExpressionNode asOf,
             @Nullable OnConflict onConflict)
             implements DataStatement {}
 

@@ -1,0 +1,77 @@
+package dev.tidemark.gateway.session;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.pipeline.AdmittedExecution;
+import dev.tidemark.gateway.pipeline.SessionResources;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.gateway.statement.PlanChangedException;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.transaction.ClusterExecution;
+import dev.tidemark.gateway.transaction.TransactionOptions;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.statement.Action;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the query of {@code INSERT ... AS OF} for each evaluation of the write, under that write's admission permit. Its rows never change, so nothing validates them. */
+final class PastRows implements Supplier<UpdateCursor> {
+    private final SessionResources resources;
+    private final PlanCache planCache;
+    private final CompiledStatement write;
+    private final StatementContext context;
+    private final TransactionOptions options;
+    private CompiledStatement lastPlanned;
+
+    PastRows(SessionResources resources, PlanCache planCache, CompiledStatement write, StatementContext context) {
+        this.resources = resources;
+        this.planCache = planCache;
+        this.write = write;
+        this.context = context;
+        options = AdmittedExecution.createOptions(
+                resources, StatementExecutor.evaluateTimestamp(getSource(write).asOf(), context));
+        lastPlanned = write;
+    }
+
+    static Action.@Nullable PastSource findSource(CompiledStatement statement) {
+        Action action =
+                statement.getAction() instanceof Action.Explain explain ? explain.action() : statement.getAction();
+        return action instanceof Action.Write write ? write.pastSource() : null;
+    }
+
+    @Override
+    public UpdateCursor get() {
+        Statement query = new Statement(
+                this::planQuery, () -> getSource(lastPlanned).namedColumns(), context, null, false, () -> 0);
+        ClusterExecution execution = resources.coordinator().beginDirectExecution(options);
+        try {
+            return Cursors.withCloseAction(
+                    execution.executeQuery(query, resources.activity().getCancellation()), execution::close);
+        } catch (RuntimeException | Error failure) {
+            execution.close();
+            throw failure;
+        }
+    }
+
+    /** The query may find a later catalog than the write has. */
+    private ExecutablePlan planQuery(Catalog catalog) {
+        lastPlanned = catalog.version() == write.catalogVersion()
+                ? write
+                : planCache.getPlan(write.parsed(), write.planned().parameterTypes(), catalog);
+        if (!lastPlanned
+                .executables()
+                .getFirst()
+                .isEquivalent(write.executables().getFirst())) {
+            throw new PlanChangedException();
+        }
+        return lastPlanned.executables().getLast();
+    }
+
+    private static Action.PastSource getSource(CompiledStatement statement) {
+        return Objects.requireNonNull(findSource(statement));
+    }
+}
