@@ -43,7 +43,7 @@ public final class WorkerProtocol {
      * @param withTimestamps whether changes are returned per transaction, with their timestamps
      * @param columnCount the width to which rows are padded or cut, that of the reader's catalog; 0 for any
      * @param write what to evaluate on the rows at {@code timestamp}, for {@link Rows#changes}.
-     * @param maxLagMicros a worker that has not applied {@code timestamp} may read up to this much earlier, instead of waiting
+     * @param maxLagMicros for this long before {@code timestamp} the result was the same, so a worker may read that much earlier instead of waiting
      */
     public record ReadRequest(
             ReadSpec spec,
@@ -123,7 +123,6 @@ public final class WorkerProtocol {
      * @param timestamps the timestamp of each update if requested, else empty
      * @param unfinished the partitions that have further pages
      * @param changes the result of {@link ReadRequest#write} for the rows of the page that are not in {@code updates}
-     * @param lagMicros how much earlier than its timestamp the request was read
      */
     @Tag(0x8C6A33E8)
     public record Rows(
@@ -131,21 +130,16 @@ public final class WorkerProtocol {
             List<Long> timestamps,
             List<PartitionCursor> unfinished,
             long scannedRowCount,
-            @Nullable EncodedChanges changes,
-            long lagMicros)
+            @Nullable EncodedChanges changes)
             implements ReadResponse {
         public Rows(
                 List<Update> updates, List<Long> timestamps, List<PartitionCursor> unfinished, long scannedRowCount) {
-            this(updates, timestamps, unfinished, scannedRowCount, null, 0);
+            this(updates, timestamps, unfinished, scannedRowCount, null);
         }
 
         /** Returns this page with changes in place of the rows that were evaluated. */
         public Rows withChanges(ChunkEncoder.EncodedPage page) {
-            return new Rows(page.remaining(), List.of(), unfinished, scannedRowCount, page.changes(), lagMicros);
-        }
-
-        public Rows withLag(long newLagMicros) {
-            return new Rows(updates, timestamps, unfinished, scannedRowCount, changes, newLagMicros);
+            return new Rows(page.remaining(), List.of(), unfinished, scannedRowCount, page.changes());
         }
     }
 

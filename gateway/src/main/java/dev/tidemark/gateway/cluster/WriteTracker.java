@@ -71,6 +71,12 @@ public final class WriteTracker {
         return Math.min(timestamp, lastWrite);
     }
 
+    /** Returns the latest timestamp up to {@code timestamp} at which a read of {@code tableId} may not have to wait for its worker. */
+    public long chooseSpeculativeTimestamp(int tableId, long timestamp) {
+        long frontier = tables.get(tableId) instanceof WatchedTable table ? table.frontier.get() : 0;
+        return frontier == 0 ? timestamp : Math.min(frontier, timestamp);
+    }
+
     /** Returns null if no table is watched. */
     RecentWrites.@Nullable Request createRequest(long afterTimestamp) {
         RecentWrites.Request request = nextRequest;

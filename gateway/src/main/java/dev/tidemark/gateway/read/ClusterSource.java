@@ -141,8 +141,9 @@ public final class ClusterSource implements DataSource {
         Topology topology = context.topology().get();
         int partition = Topology.getPartition(keys.iterator().next(), topology.getPartitionCount());
         if (!context.chooser().hasLocalReplica(topology, partition)) {
+            long timestamp = writes.chooseSpeculativeTimestamp(table.id(), knownTimestamp);
             speculativeRead.set(new SpeculativeRead(
-                    spec, keys, knownTimestamp, startRead(spec, null, knownTimestamp, false, NO_WRITE, null)));
+                    spec, keys, timestamp, startRead(spec, null, timestamp, false, NO_WRITE, null)));
         }
     }
 

@@ -241,9 +241,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
             outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
             long lagMicros = chooseLagMicros(read);
-            WorkerProtocol.Rows page = store.read(
-                            read.withLag(lagMicros), platform.drawChance(shortPageProbability) ? 2 : 100)
-                    .withLag(lagMicros);
+            WorkerProtocol.Rows page =
+                    store.read(read.withLag(lagMicros), platform.drawChance(shortPageProbability) ? 2 : 100);
             if (read.write() == null) {
                 return page;
             }

@@ -130,13 +130,12 @@ public final class ReadService implements AutoCloseable {
         if (lagMicros == 0) {
             return readAtTimestamp(request);
         }
-        return readAtTimestamp(request.withLag(lagMicros)).thenApply(response -> switch (response) {
-            case WorkerProtocol.Rows rows -> rows.withLag(lagMicros);
-            // The caller holds the history only from its own timestamp on.
-            case WorkerProtocol.HistoryDiscarded(long since)
-            when since <= request.timestamp() -> new WorkerProtocol.Unavailable("the history ends at " + since);
-            default -> response;
-        });
+        // The caller holds the history only from its own timestamp on.
+        return readAtTimestamp(request.withLag(lagMicros))
+                .thenApply(response ->
+                        response instanceof WorkerProtocol.HistoryDiscarded(long since) && since <= request.timestamp()
+                                ? new WorkerProtocol.Unavailable("the history starts at " + since)
+                                : response);
     }
 
     private CompletableFuture<WorkerProtocol.ReadResponse> readAtTimestamp(WorkerProtocol.ReadRequest request) {

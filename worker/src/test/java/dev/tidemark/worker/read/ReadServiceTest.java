@@ -94,7 +94,6 @@ class ReadServiceTest {
                 reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 15))
                         .join();
         assertThat(rows.updates()).containsExactly(new Update(TestSchema.createItem(42), 1));
-        assertThat(rows.lagMicros()).isEqualTo(10);
     }
 
     private boolean isReadInline(KeyCondition condition) {
