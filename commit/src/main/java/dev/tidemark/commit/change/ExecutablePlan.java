@@ -69,7 +69,7 @@ public final class ExecutablePlan {
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
         pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
         keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query
-                ? KeyQuery.tryCompile(query)
+                ? KeyQuery.tryCompile(query, catalog)
                 : null;
         readsFewRows = dataflow.isIndexed() || isTotal(plan.source());
     }

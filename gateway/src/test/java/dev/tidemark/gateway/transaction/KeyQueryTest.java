@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs queries by primary key without a dataflow, and with one in a transaction. Any call to the cluster can fail. */
@@ -55,6 +57,21 @@ class KeyQueryTest {
                         : 1;
             }
             assertThat(keyQueryCount).isGreaterThan(200);
+        });
+    }
+
+    /** With this many combinations, the read has only the first column of the key. */
+    @Test
+    void returnsAllRowsOfAListThatIsTooLongForTheRead() {
+        ScriptedSession.runScript(RequestLimits.DEFAULT, session -> {
+            session.executeElsewhere(
+                    "CREATE TABLE items (tenant int, id int, PRIMARY KEY (tenant, id))",
+                    "INSERT INTO items VALUES (1, 1), (1, 2), (1, 3)");
+            Statement query = session.createStatement(IntStream.rangeClosed(1, 70_000)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining(",", "SELECT id FROM items WHERE tenant = 1 AND id = ANY('{", "}')")));
+            assertThat((Set<?>) runQuery(new DirectExecution(new TransactionState(session.services, OPTIONS)), query))
+                    .hasSize(3);
         });
     }
 
