@@ -27,8 +27,8 @@ public record RangeCount(
                 ((Bytes) Objects.requireNonNull(page.updates().getFirst().row().get(0))).getArray());
     }
 
-    public WorkerProtocol.Rows toPage(List<WorkerProtocol.PartitionCursor> unfinished) {
+    public WorkerProtocol.Rows toPage(List<WorkerProtocol.PartitionCursor> unfinished, long scannedRowCount) {
         Update encoded = new Update(Row.of(Bytes.wrap(CODEC.encode(this))), 1);
-        return new WorkerProtocol.Rows(List.of(encoded), List.of(), unfinished, Math.max(0, rowCount));
+        return new WorkerProtocol.Rows(List.of(encoded), List.of(), unfinished, scannedRowCount);
     }
 }

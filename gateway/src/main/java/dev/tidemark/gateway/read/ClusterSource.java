@@ -52,6 +52,11 @@ public final class ClusterSource implements DataSource {
     /** A look-up of more keys than this is treated like a scan. */
     private static final int MAX_INTERACTIVE_KEY_COUNT = 1024;
 
+    /** Each replica passes over all rows within the bounds of a range, which for a more selective filter costs more than staging its rows. */
+    private static final int MAX_SCANNED_ROWS_PER_DELETION = 8;
+
+    private static final int MIN_SAMPLED_ROW_COUNT = 1 << 18;
+
     /** What a request that returns nothing costs in each partition, in the unit of {@link RecentChanges}. */
     private static final long PARTITION_COST = 2;
 
@@ -270,8 +275,10 @@ public final class ClusterSource implements DataSource {
         return new Scan(spec, timestamp);
     }
 
-    /** Returns the pages of a count of {@code range} at {@code timestamp}, up to the first that declines. */
-    public List<RangeCount> countRange(int tableId, RowRange range, long timestamp) {
+    /** Returns the pages of a count of {@code range} at {@code timestamp}, or null if a worker declines or the filters pass few rows. */
+    public @Nullable List<RangeCount> countRange(int tableId, RowRange range, long timestamp) {
+        long rowCount = 0;
+        long scannedCount = 0;
         List<RangeCount> counts = new ArrayList<>();
         try (WorkerCall call = new WorkerCall(
                 context,
@@ -284,10 +291,15 @@ public final class ClusterSource implements DataSource {
                         WorkerProtocol.COUNT_RANGE,
                         new WorkerProtocol.CountRange(tableId, range, timestamp, Iterables.getOnlyElement(cursors)),
                         WorkerProtocol.READ_TIMEOUT_MILLIS))) {
-            while ((counts.isEmpty() || counts.getLast().rowCount() != RangeCount.DECLINED)
-                    && call.next() instanceof WorkerProtocol.Rows page) {
+            for (WorkerProtocol.Rows page = call.next(); page != null; page = call.next()) {
+                RangeCount count = RangeCount.fromPage(page);
+                counts.add(count);
+                rowCount += count.rowCount();
+                scannedCount += page.scannedRowCount();
                 scannedRowCount.addAndGet(page.scannedRowCount());
-                counts.add(RangeCount.fromPage(page));
+                if (count.rowCount() == RangeCount.DECLINED || (scannedCount > MIN_SAMPLED_ROW_COUNT && scannedCount > MAX_SCANNED_ROWS_PER_DELETION * rowCount)) {
+                    return null;
+                }
             }
         }
         return counts;

@@ -187,17 +187,18 @@ public final class Stage {
      * Makes this stage, which is empty, delete the rows of {@code range}, and waits until the workers are ready to commit that.
      *
      * @param firstRows some of those rows, from which it estimates their size
-     * @return their number at {@code timestamp}, or null if a worker has declined, which leaves the stage empty
+     * @return their number at {@code timestamp}, or null if the workers should not delete them as a range, which leaves the stage empty
      */
     public @Nullable Long tryDeleteRange(
             ClusterSource source, int tableId, RowRange range, long timestamp, List<Row> firstRows) {
         Verify.verify(chunkCount == 0 && buffers.getKeyBounds().isEmpty(), "stage %s has updates before its range", id);
+        List<RangeCount> counts = source.countRange(tableId, range, timestamp);
+        if (counts == null) {
+            return null;
+        }
         long[] rowCounts = new long[partitionCount];
         KeyBounds primaryKeys = null;
-        for (RangeCount count : source.countRange(tableId, range, timestamp)) {
-            if (count.rowCount() == RangeCount.DECLINED) {
-                return null;
-            }
+        for (RangeCount count : counts) {
             rowCounts[count.partition()] += count.rowCount();
             primaryKeys = count.primaryKeys() == null ? primaryKeys : KeyBounds.unite(primaryKeys, count.primaryKeys());
         }

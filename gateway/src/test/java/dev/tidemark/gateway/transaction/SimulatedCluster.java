@@ -252,7 +252,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         }
         if (message instanceof WorkerProtocol.CountRange count) {
             return declinesRanges
-                    ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of())
+                    ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of(), 0)
                     : store.countRange(count, 7);
         }
         if (message instanceof WorkerProtocol.PrepareStage) {

@@ -103,7 +103,7 @@ final class SimulatedStore {
         for (int partition = 0; partition < partitionCount; partition++) {
             List<Row> rows =
                     listRows(range.tableId(), range.snapshotTimestamp(), partition, range.primaryKeys()).stream()
-                            .filter(range.range().toCondition()::matches)
+                            .filter(range.range()::containsRow)
                             .toList();
             assertThat((long) rows.size()).isEqualTo(range.rowCounts().get(partition));
             rows.forEach(row -> getStagedRows(range.stageId(), range.tableId()).add(row, -1));
@@ -118,7 +118,7 @@ final class SimulatedStore {
         Multiset<Row> difference = new Multiset<>();
         getStagedRows(range.stageId(), range.tableId()).forEach(difference::add);
         listRows(range.tableId(), timestamp - 1).stream()
-                .filter(range.range().toCondition()::matches)
+                .filter(range.range()::containsRow)
                 .forEach(row -> difference.add(row, 1));
         assertThat(difference.findFirst())
                 .as("row that only the range or only the stage deletes")
@@ -135,7 +135,7 @@ final class SimulatedStore {
         TableDefinition table = catalog.getTable(request.tableId());
         int partition = request.cursor().partition();
         List<Bytes> keys = listRows(table.id(), request.timestamp()).stream()
-                .filter(request.range().toCondition()::matches)
+                .filter(request.range()::containsRow)
                 .map(table::encodePrimaryKey)
                 .filter(key -> Topology.getPartition(key, partitionCount) == partition
                         && key.compareTo(request.cursor().token()) > 0)
@@ -143,7 +143,7 @@ final class SimulatedStore {
                 .toList();
         return new RangeCount(
                         partition, keys.size(), keys.isEmpty() ? null : new KeyBounds(keys.getFirst(), keys.getLast()))
-                .toPage(keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())));
+                .toPage(keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())), keys.size());
     }
 
     /** Gives every version of every row the values of the columns that were added to {@code table}. */

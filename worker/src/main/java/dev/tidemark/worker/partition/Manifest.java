@@ -140,11 +140,7 @@ public record Manifest(
         }
 
         RangeDeletion createDeletion(StoredTable table, long timestamp) {
-            Row missingValues = Row.of(range.columns().stream()
-                    .<@Nullable Object>map(column ->
-                            table.getDefinition().columns().get(column).missingValue())
-                    .toArray());
-            return new RangeDeletion(timestamp, range, missingValues, primaryKeys, rowCount, RangeDeletion.Test.VALUE);
+            return new RangeDeletion(timestamp, range, table.getMissingValues(range), primaryKeys, rowCount, RangeDeletion.Test.VALUE);
         }
     }
 

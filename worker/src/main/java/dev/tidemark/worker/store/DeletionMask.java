@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 final class DeletionMask {
     private final List<RangeDeletion> deletions;
     private final @Nullable LongFunction<Snapshot> rowSnapshots;
-    private final @Nullable RangeMatcher[] matchers;
+    private final @Nullable RowRangeMatcher[] matchers;
     private final @Nullable Snapshot[] rowsBeforeDeletions;
 
     private DeletionMask(List<RangeDeletion> deletions, @Nullable LongFunction<Snapshot> rowSnapshots) {
         this.deletions = deletions;
         this.rowSnapshots = rowSnapshots;
-        matchers = new RangeMatcher[deletions.size()];
+        matchers = new RowRangeMatcher[deletions.size()];
         rowsBeforeDeletions = new Snapshot[deletions.size()];
     }
 
@@ -78,10 +78,10 @@ final class DeletionMask {
         };
     }
 
-    private RangeMatcher getMatcher(int index) {
-        RangeMatcher matcher = matchers[index];
+    private RowRangeMatcher getMatcher(int index) {
+        RowRangeMatcher matcher = matchers[index];
         if (matcher == null) {
-            matcher = new RangeMatcher(deletions.get(index));
+            matcher = new RowRangeMatcher(deletions.get(index));
             matchers[index] = matcher;
         }
         return matcher;

@@ -9,7 +9,7 @@ import dev.tidemark.core.Row;
 /**
  * Deletes at {@code timestamp} each row that is in {@code range} at {@code timestamp - 1}. It is part of the manifest.
  *
- * @param missingValues for each column of {@code range}, its value in the rows that were written before it was added
+ * @param missingValues for each column that {@code range} tests, its value in the rows that were written before it was added
  * @param primaryKeys bounds of the keys of the deleted rows
  * @param rowCount the number of deleted rows in this partition. No result depends on it.
  */

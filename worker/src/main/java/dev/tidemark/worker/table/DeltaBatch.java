@@ -42,11 +42,14 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
         long budgetedBytes = Math.max(chunkBytes, MIN_BUDGETED_BYTES);
         DeltaBuffer buffer = new DeltaBuffer(chunkBytes);
         for (DeltaTarget target : targets) {
+            List<Bytes> updates = target instanceof SecondaryIndex index && runs.get(table.getId()) instanceof Run rows && UpdatePairs.areFrequent(chunks, rows)
+                    ? List.of(UpdatePairs.selectUpdates(table, rows, index))
+                    : chunks;
             DeltaSorter deltas = new DeltaSorter(
                     directory, target.getKeyspace().getOptions(), buffer, MAX_BUFFER_FACTOR * budgetedBytes);
             DerivationBudget budget =
                     new DerivationBudget(MAX_DELTA_BYTES_PER_BYTE * budgetedBytes, MAX_NANOS_PER_BYTE * budgetedBytes);
-            if (tryWriteDeltas(target, new ChunkCursor(table, chunks), deltas, budget)) {
+            if (tryWriteDeltas(target, new ChunkCursor(table, updates), deltas, budget)) {
                 runs.put(target.getId(), deltas.finishSingleRun());
             } else {
                 deltas.discardRuns();

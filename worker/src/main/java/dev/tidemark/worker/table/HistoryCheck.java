@@ -6,7 +6,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.RangeMatcher;
+import dev.tidemark.worker.store.RowRangeMatcher;
 import dev.tidemark.worker.store.RetainedLayers;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -58,7 +58,7 @@ public final class HistoryCheck implements AutoCloseable {
      */
     public boolean hasMissedCorrection(RangeDeletion deletion, long snapshotTimestamp, long correctionHash) {
         long lastTimestamp = deletion.timestamp() - 1;
-        RangeMatcher matcher = new RangeMatcher(deletion);
+        RowRangeMatcher matcher = new RowRangeMatcher(deletion);
         AtomicLong sum = new AtomicLong(correctionHash);
         AtomicLong visitedCount = new AtomicLong();
         byte[] start = ChangeHistory.encodePosition(snapshotTimestamp + 1, new byte[0]);

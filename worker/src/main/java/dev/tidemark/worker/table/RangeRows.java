@@ -5,7 +5,7 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.RangeMatcher;
+import dev.tidemark.worker.store.RowRangeMatcher;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Snapshot;
@@ -34,7 +34,7 @@ public final class RangeRows implements AutoCloseable {
     private final long timestamp;
     private final RetainedLayers rows;
 
-    /** The table or the index in which the range is contiguous, if there is one at {@link #timestamp}. */
+    /** The table or the index in whose order the range has its bounds, if there is one at {@link #timestamp}. */
     private final @Nullable DeltaTarget source;
 
     private final @Nullable RetainedLayers sourceLayers;
@@ -65,16 +65,17 @@ public final class RangeRows implements AutoCloseable {
     /** Visits the keys from {@code firstKey} on, and returns the one for which {@code visitor} returns false, if any. */
     public byte @Nullable [] scanRows(byte[] firstKey, Visitor visitor) {
         Snapshot snapshot = rows.openSnapshot(timestamp);
+        RowRangeMatcher matcher = new RowRangeMatcher(deletion);
         KeyBounds bounds = deletion.primaryKeys();
         Bytes start = Comparators.max(Bytes.wrap(firstKey), bounds.minKey());
         List<byte[]> sortedKeys = isSparse(snapshot) ? sortKeys(new KeyBounds(start, bounds.maxKey())) : null;
         if (sortedKeys != null) {
             return sortedKeys.stream()
-                    .filter(key -> !visitor.visitKey(key, snapshot.get(key)))
+                    .filter(key -> !visitor.visitKey(key, snapshot.get(key) instanceof byte[] row && matcher.matchesRow(row) ? row : null))
                     .findFirst()
                     .orElse(null);
         }
-        RangeMatcher matcher = new RangeMatcher(deletion);
+        
         Cursor entry = snapshot.openCursor();
         for (boolean found = entry.seek(start.getArray());
                 found && entry.compareKey(bounds.maxKey().getArray()) <= 0;
@@ -88,10 +89,10 @@ public final class RangeRows implements AutoCloseable {
         return null;
     }
 
-    /** Counts the rows in the range. With an index, that includes any outside the bounds of the primary keys. It calls {@code pacer} for each entry. */
+    /** Counts the rows in the range. With an index and no filter, that includes any outside the bounds of the primary keys. It calls {@code pacer} for each entry. */
     public long countRows(Runnable pacer) {
         long[] rowCount = {0};
-        if (sourceLayers == null) {
+        if (sourceLayers == null || !deletion.range().filters().isEmpty()) {
             scanRows(new byte[0], (_, row) -> {
                 pacer.run();
                 rowCount[0] += row == null ? 0 : 1;

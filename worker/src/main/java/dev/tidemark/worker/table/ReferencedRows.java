@@ -1,5 +1,6 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.worker.store.AscendingLookUps;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
@@ -125,13 +126,10 @@ public final class ReferencedRows implements AutoCloseable {
     }
 
     private void addIndexedChunk(Iterator<byte[]> primaryKeys, List<Bytes> chunks) {
-        Snapshot rows = rowLayers.openSnapshot(reference.timestamp());
+        AscendingLookUps rows = new AscendingLookUps(rowLayers.openSnapshot(reference.timestamp()));
         // If a damaged index refers to a row that does not exist, the checksum tells whether the chunk is still right.
         addChunk(
-                Streams.stream(primaryKeys)
-                        .map(rows::get)
-                        .filter(Objects::nonNull)
-                        .iterator(),
+                Iterators.filter(Iterators.transform(primaryKeys, rows::get), Objects::nonNull),
                 chunks);
     }
 

@@ -140,10 +140,10 @@ public final class StoredTable implements DeltaTarget {
                         deletions.isFull() || deletions.listUnfinished().size() >= MAX_UNFINISHED_DELETION_COUNT);
     }
 
-    /** Returns the table or an index in which {@code range} is contiguous, and that holds all rows at {@code timestamp}, if any. */
+    /** Returns the table or an index in whose order {@code range} has its bounds, and that holds all rows at {@code timestamp}, if any. */
     public @Nullable DeltaTarget findRangeSource(RowRange range, long timestamp) {
         return readSources.stream()
-                .filter(source -> isContiguous(range, source)
+                .filter(source -> hasBounds(range, source)
                         && !(source instanceof SecondaryIndex index && index.selector() != null)
                         && source.getKeyspace().getCoverage().contains(timestamp))
                 .findFirst()
@@ -169,10 +169,19 @@ public final class StoredTable implements DeltaTarget {
         }
     }
 
+    /** Returns the {@link RangeDeletion#missingValues} of {@code range}. */
+    public Row getMissingValues(RowRange range) {
+        return Row.of(range.listTestedColumns().stream().<@Nullable Object>map(column -> definition.columns().get(column).missingValue()).toArray());
+    }
+
     private boolean isContiguous(RowRange range, DeltaTarget target) {
+        return range.filters().isEmpty() && hasBounds(range, target);
+    }
+
+    private boolean hasBounds(RowRange range, DeltaTarget target) {
         return target instanceof SecondaryIndex index
-                ? range.isContiguousIn(index.listKeyColumns(definition))
-                : target.getId() == getId() && range.isContiguousIn(definition.primaryKey());
+                ? range.hasBoundsIn(index.listKeyColumns(definition))
+                : target.getId() == getId() && range.hasBoundsIn(definition.primaryKey());
     }
 
     /** Returns the rows and the derived keyspaces. */

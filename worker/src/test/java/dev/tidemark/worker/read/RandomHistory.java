@@ -189,7 +189,7 @@ final class RandomHistory {
         if (rangesByStageId.get(stageId) instanceof RowRange range) {
             stage.targetRows().clear();
             items.values().stream()
-                    .filter(row -> range.toCondition().matches(padItem(row)))
+                    .filter(row -> range.containsRow(padItem(row)))
                     .forEach(row -> stage.targetRows().put(row.getLong(TestSchema.ID), Optional.empty()));
         }
         Multiset<Row> corrections = new Multiset<>();

@@ -281,7 +281,7 @@ class RangeDeletionTest {
     private void stageRange(RowRange range) {
         stagedRange = range;
         List<Bytes> keys = items.values().stream()
-                .filter(range.toCondition()::matches)
+                .filter(range::containsRow)
                 .map(ITEMS::encodePrimaryKey)
                 .toList();
         applyEntry(new ControlRecord.RangeStaged(
@@ -294,7 +294,7 @@ class RangeDeletionTest {
     }
 
     private long commitRange() {
-        items.values().removeIf(stagedRange.toCondition()::matches);
+        items.values().removeIf(stagedRange::containsRow);
         return applyEntry(new ControlRecord.StageCommitted(stageId));
     }
 

@@ -113,7 +113,7 @@ class ReplicaModelTest {
         List<Row> rows = range == null
                 ? List.of()
                 : history.getRows(TestSchema.ITEMS_ID, timestamp).stream()
-                        .filter(range.toCondition()::matches)
+                        .filter(range::containsRow)
                         .toList();
         KeyBounds primaryKeys = null;
         for (Row row : rows) {

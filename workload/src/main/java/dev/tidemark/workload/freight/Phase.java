@@ -17,6 +17,8 @@ enum Phase {
     // The same two for the other kinds of sweep.
     FILTERED_SWEEP,
     AFTER_FILTERED_SWEEP,
+    COMPUTED_SWEEP,
+    AFTER_COMPUTED_SWEEP,
     LARGE_UPDATE,
     AFTER_LARGE_UPDATE,
     /** No further requests are scheduled. */

@@ -43,6 +43,11 @@ final class RunOptions {
     int filteredSweepCount;
 
     @Option(
+            names = "--computed-sweeps",
+            description = "Then, sweeps with a LIKE condition (default: ${DEFAULT-VALUE}).")
+    int computedSweepCount;
+
+    @Option(
             names = "--large-updates",
             description = "Then, UPDATEs of the rows that a sweep deletes (default: ${DEFAULT-VALUE}).")
     int largeUpdateCount;
@@ -141,8 +146,8 @@ final class RunOptions {
                 warmupSeconds >= 0 && sweepCount >= 0 && afterSweepSeconds >= 0 && getHoldWriterCount() >= 0,
                 "--warmup, --sweeps, --after-sweep and --hold-writers must not be negative");
         checkArgument(
-                filteredSweepCount >= 0 && largeUpdateCount >= 0,
-                "--filtered-sweeps and --large-updates must not be negative");
+                filteredSweepCount >= 0 && computedSweepCount >= 0 && largeUpdateCount >= 0,
+                "--filtered-sweeps, --computed-sweeps and --large-updates must not be negative");
         checkArgument(
                 getCorrectionRate() >= 0 && getPipelineRate() >= 0 && getIngestRate() >= 0 && readsPerCorrection >= 0,
                 "rates must not be negative");
@@ -167,6 +172,7 @@ final class RunOptions {
         return Stream.of(
                         Collections.nCopies(sweepCount, SweepKind.PLAIN),
                         Collections.nCopies(filteredSweepCount, SweepKind.FILTERED),
+                        Collections.nCopies(computedSweepCount, SweepKind.COMPUTED),
                         Collections.nCopies(largeUpdateCount, SweepKind.UPDATE))
                 .flatMap(List::stream)
                 .toList();

@@ -233,9 +233,10 @@ final class StatementShapes {
 
     static final List<StatementShape> SWEEPS = List.of(
             of(3, "DELETE FROM history_bulk WHERE age < {cutoff}"),
-            // These are ranges of an index and of the primary key. The first one is too while the index on age exists.
+            // Like the first, these are logged as ranges.
             of(2, "DELETE FROM history_bulk WHERE account_id < 4 * {cutoff}"),
             of(1, "DELETE FROM history_bulk WHERE id > 100 * {cutoff}"),
+            of(1, "DELETE FROM history_bulk WHERE account_id > {digit} AND age < {cutoff} AND age NOT IN (3, {age})"),
             of(
                     1,
                     "DELETE FROM history_bulk AS b WHERE age < {cutoff} AND EXISTS (SELECT 1 FROM history_accounts a WHERE a.id = b.account_id AND a.group_id <> {group})"),
