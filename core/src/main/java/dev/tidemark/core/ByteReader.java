@@ -12,6 +12,8 @@ public final class ByteReader {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
     private final byte[] array;
     private final int limit;
     private int position;
@@ -48,6 +50,25 @@ public final class ByteReader {
     }
 
     public long readUnsigned() {
+        if (position < limit && array[position] >= 0) {
+            return array[position++];
+        }
+        if (position <= array.length - Long.BYTES) {
+            // Ids and timestamps take up to 8 bytes, which this decodes at once: it joins groups of 7, 14 and 28 bits.
+            long word = Long.reverseBytes((long) LONGS.get(array, position));
+            long lastByteBits = ~word & CONTINUATION_BITS;
+            if (lastByteBits != 0) {
+                skip(Long.numberOfTrailingZeros(lastByteBits) / Byte.SIZE + 1);
+                long bits = word & (lastByteBits ^ (lastByteBits - 1)) & ~CONTINUATION_BITS;
+                bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
+                bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
+                return (bits & 0x000000000FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
+            }
+        }
+        return readUnsignedByBytes();
+    }
+
+    private long readUnsignedByBytes() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             int next = readByte();

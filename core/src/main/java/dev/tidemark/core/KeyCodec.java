@@ -132,9 +132,9 @@ public final class KeyCodec {
     private static void writeInteger(ByteWriter writer, long value) {
         int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value < 0 ? ~value : value) / Byte.SIZE;
         writer.writeByte(value < 0 ? INTEGER_ORIGIN - 1 - byteCount : INTEGER_ORIGIN + byteCount);
-        for (int index = byteCount - 1; index >= 0; index--) {
-            writer.writeByte((int) (value >> (index * Byte.SIZE)));
-        }
+        int endLength = writer.getLength() + byteCount;
+        writer.writeFixedLong(value << (Long.SIZE - Byte.SIZE * byteCount));
+        writer.truncate(endLength);
     }
 
     private static void writeText(ByteWriter writer, String text) {

@@ -297,7 +297,9 @@ public final class ClusterSource implements DataSource {
                 rowCount += count.rowCount();
                 scannedCount += page.scannedRowCount();
                 scannedRowCount.addAndGet(page.scannedRowCount());
-                if (count.rowCount() == RangeCount.DECLINED || (scannedCount > MIN_SAMPLED_ROW_COUNT && scannedCount > MAX_SCANNED_ROWS_PER_DELETION * rowCount)) {
+                if (count.rowCount() == RangeCount.DECLINED
+                        || (scannedCount > MIN_SAMPLED_ROW_COUNT
+                                && scannedCount > MAX_SCANNED_ROWS_PER_DELETION * rowCount)) {
                     return null;
                 }
             }

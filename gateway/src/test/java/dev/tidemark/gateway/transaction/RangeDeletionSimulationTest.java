@@ -73,7 +73,9 @@ class RangeDeletionSimulationTest {
     private static String drawStatement(SplittableRandom random) {
         int id = random.nextInt(ID_COUNT);
         return switch (random.nextInt(10)) {
-            case 0 -> "DELETE FROM holds WHERE account_id < " + random.nextInt(10) + (random.nextBoolean() ? "" : " AND id NOT IN (1, 20)");
+            case 0 ->
+                "DELETE FROM holds WHERE account_id < " + random.nextInt(10)
+                        + (random.nextBoolean() ? "" : " AND id NOT IN (1, 20)");
             case 1 -> "DELETE FROM holds WHERE id BETWEEN %d AND %d".formatted(id / 2, id / 2 + 30);
             case 2 -> "DELETE FROM holds WHERE " + (random.nextBoolean() ? "account_id = 3" : "id = " + id);
             case 3, 4 -> createInsertion(random);

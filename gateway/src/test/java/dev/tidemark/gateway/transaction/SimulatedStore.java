@@ -143,7 +143,9 @@ final class SimulatedStore {
                 .toList();
         return new RangeCount(
                         partition, keys.size(), keys.isEmpty() ? null : new KeyBounds(keys.getFirst(), keys.getLast()))
-                .toPage(keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())), keys.size());
+                .toPage(
+                        keys.size() < pageSize ? List.of() : List.of(new PartitionCursor(partition, keys.getLast())),
+                        keys.size());
     }
 
     /** Gives every version of every row the values of the columns that were added to {@code table}. */

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
@@ -140,7 +139,8 @@ public record Manifest(
         }
 
         RangeDeletion createDeletion(StoredTable table, long timestamp) {
-            return new RangeDeletion(timestamp, range, table.getMissingValues(range), primaryKeys, rowCount, RangeDeletion.Test.VALUE);
+            return new RangeDeletion(
+                    timestamp, range, table.getMissingValues(range), primaryKeys, rowCount, RangeDeletion.Test.VALUE);
         }
     }
 

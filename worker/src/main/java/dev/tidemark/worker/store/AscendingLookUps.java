@@ -1,7 +1,8 @@
 package dev.tidemark.worker.store;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks up the rows of consecutive index entries. Where an index ascends with the primary key, as one on a time of creation does, each
  * row follows the previous one, and a cursor reaches it faster than a look-up in every layer. Not thread-safe.
@@ -29,7 +30,8 @@ public final class AscendingLookUps {
         boolean isAscending = Keys.compare(key, key.length, previousKey, previousKey.length) > 0;
         previousKey = key;
         ascendingCount = isAscending ? ascendingCount + 1 : 0;
-        isPositioned = isAscending && (isPositioned ? tryStepTo(key) : ascendingCount >= MIN_ASCENDING_COUNT && seekKey(key));
+        isPositioned =
+                isAscending && (isPositioned ? tryStepTo(key) : ascendingCount >= MIN_ASCENDING_COUNT && seekKey(key));
         if (!isPositioned) {
             return rows.get(key);
         }

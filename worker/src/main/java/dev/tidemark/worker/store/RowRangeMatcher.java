@@ -1,11 +1,11 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.Row;
-import dev.tidemark.commit.format.RowRange;
 import com.google.common.primitives.Ints;
+import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.ValueCodec;
 import java.util.Objects;
 

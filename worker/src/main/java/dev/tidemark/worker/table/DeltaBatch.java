@@ -42,7 +42,9 @@ public record DeltaBatch(int level, Map<Integer, Run> runs) {
         long budgetedBytes = Math.max(chunkBytes, MIN_BUDGETED_BYTES);
         DeltaBuffer buffer = new DeltaBuffer(chunkBytes);
         for (DeltaTarget target : targets) {
-            List<Bytes> updates = target instanceof SecondaryIndex index && runs.get(table.getId()) instanceof Run rows && UpdatePairs.areFrequent(chunks, rows)
+            List<Bytes> updates = target instanceof SecondaryIndex index
+                            && runs.get(table.getId()) instanceof Run rows
+                            && UpdatePairs.areFrequent(chunks, rows)
                     ? List.of(UpdatePairs.selectUpdates(table, rows, index))
                     : chunks;
             DeltaSorter deltas = new DeltaSorter(

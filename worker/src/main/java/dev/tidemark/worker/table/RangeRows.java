@@ -5,9 +5,9 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.RowRangeMatcher;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.RetainedLayers;
+import dev.tidemark.worker.store.RowRangeMatcher;
 import dev.tidemark.worker.store.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,11 +71,12 @@ public final class RangeRows implements AutoCloseable {
         List<byte[]> sortedKeys = isSparse(snapshot) ? sortKeys(new KeyBounds(start, bounds.maxKey())) : null;
         if (sortedKeys != null) {
             return sortedKeys.stream()
-                    .filter(key -> !visitor.visitKey(key, snapshot.get(key) instanceof byte[] row && matcher.matchesRow(row) ? row : null))
+                    .filter(key -> !visitor.visitKey(
+                            key, snapshot.get(key) instanceof byte[] row && matcher.matchesRow(row) ? row : null))
                     .findFirst()
                     .orElse(null);
         }
-        
+
         Cursor entry = snapshot.openCursor();
         for (boolean found = entry.seek(start.getArray());
                 found && entry.compareKey(bounds.maxKey().getArray()) <= 0;

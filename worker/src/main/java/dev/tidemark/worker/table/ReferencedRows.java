@@ -1,17 +1,15 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.worker.store.AscendingLookUps;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.worker.store.AscendingLookUps;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.RetainedLayers;
-import dev.tidemark.worker.store.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -128,9 +126,7 @@ public final class ReferencedRows implements AutoCloseable {
     private void addIndexedChunk(Iterator<byte[]> primaryKeys, List<Bytes> chunks) {
         AscendingLookUps rows = new AscendingLookUps(rowLayers.openSnapshot(reference.timestamp()));
         // If a damaged index refers to a row that does not exist, the checksum tells whether the chunk is still right.
-        addChunk(
-                Iterators.filter(Iterators.transform(primaryKeys, rows::get), Objects::nonNull),
-                chunks);
+        addChunk(Iterators.filter(Iterators.transform(primaryKeys, rows::get), Objects::nonNull), chunks);
     }
 
     private void addChunk(Iterator<byte[]> encodedRows, List<Bytes> chunks) {

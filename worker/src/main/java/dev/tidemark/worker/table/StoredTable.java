@@ -171,7 +171,10 @@ public final class StoredTable implements DeltaTarget {
 
     /** Returns the {@link RangeDeletion#missingValues} of {@code range}. */
     public Row getMissingValues(RowRange range) {
-        return Row.of(range.listTestedColumns().stream().<@Nullable Object>map(column -> definition.columns().get(column).missingValue()).toArray());
+        return Row.of(range.listTestedColumns().stream()
+                .<@Nullable Object>map(
+                        column -> definition.columns().get(column).missingValue())
+                .toArray());
     }
 
     private boolean isContiguous(RowRange range, DeltaTarget target) {

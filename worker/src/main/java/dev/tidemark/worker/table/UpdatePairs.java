@@ -1,17 +1,18 @@
 package dev.tidemark.worker.table;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ValueCodec;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
-import java.util.stream.IntStream;
+import dev.tidemark.worker.store.Run;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import dev.tidemark.worker.store.Run;
-import dev.tidemark.core.ValueCodec;
+import java.util.stream.IntStream;
+
 /**
  * Finds the updates of a batch that change an index. An UPDATE stages the old and the new row, whose entries cancel in most indexes,
  * and comparing their columns is several times cheaper than encoding and sorting both entries.
@@ -34,7 +35,9 @@ final class UpdatePairs {
     /** Returns a chunk with the updates of {@code rowDeltas}, without the pairs that cancel in {@code index}. */
     static Bytes selectUpdates(StoredTable table, Run rowDeltas, SecondaryIndex index) {
         BitSet columns = new BitSet();
-        IntStream.range(0, table.getDefinition().columns().size()).filter(index.definition()::dependsOn).forEach(columns::set);
+        IntStream.range(0, table.getDefinition().columns().size())
+                .filter(index.definition()::dependsOn)
+                .forEach(columns::set);
         ByteWriter chunk = new ByteWriter(0);
         Cursor sum = new DeltaLayer(List.of(rowDeltas), table.getKeyspace().getOptions(), 0).openDeltaCursor();
         for (boolean found = sum.seek(new byte[0]); found; found = sum.next()) {
@@ -55,7 +58,9 @@ final class UpdatePairs {
             return false;
         }
         ByteReader second = readRow(list, diffList);
-        if (list.hasRemaining() || first.readUnsigned() < columns.length() || second.readUnsigned() < columns.length()) {
+        if (list.hasRemaining()
+                || first.readUnsigned() < columns.length()
+                || second.readUnsigned() < columns.length()) {
             return false;
         }
         for (int column = 0; column < columns.length(); column++) {
@@ -63,7 +68,9 @@ final class UpdatePairs {
             int secondStart = second.getPosition();
             ValueCodec.skipValue(first);
             ValueCodec.skipValue(second);
-            if (columns.get(column) && !Arrays.equals(diffList, firstStart, first.getPosition(), diffList, secondStart, second.getPosition())) {
+            if (columns.get(column)
+                    && !Arrays.equals(
+                            diffList, firstStart, first.getPosition(), diffList, secondStart, second.getPosition())) {
                 return false;
             }
         }

@@ -81,7 +81,12 @@ record RandomReads(Random random, RandomHistory history) {
         RowRange range = RowRange.fromCondition(condition);
         if (range != null && random.nextInt(3) == 0) {
             int column = random.nextBoolean() ? CATEGORY : AMOUNT;
-            List<Bytes> bounds = random.longs(0, getValueCount(column)).distinct().limit(2 + 2L * random.nextInt(2)).sorted().mapToObj(KeyCodec::encode).toList();
+            List<Bytes> bounds = random.longs(0, getValueCount(column))
+                    .distinct()
+                    .limit(2 + 2L * random.nextInt(2))
+                    .sorted()
+                    .mapToObj(KeyCodec::encode)
+                    .toList();
             return range.withFilters(List.of(new RowRange.ColumnFilter(column, bounds)));
         }
         return condition instanceof KeyCondition.All && random.nextInt(4) > 0 ? null : range;

@@ -1,8 +1,8 @@
 package dev.tidemark.worker.store;
 
-import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import java.io.IOException;
@@ -253,7 +253,10 @@ class KeyspaceTest {
     @Test
     void ascendingLookUpsMatchPlainOnes() {
         for (long id = 0; id < 6000; id++) {
-            keyspace.put(KeyCodec.encode(id * 7 % 3000).getArray(), ++timestamp, random.nextInt(5) == 0 ? null : Longs.toByteArray(id));
+            keyspace.put(
+                    KeyCodec.encode(id * 7 % 3000).getArray(),
+                    ++timestamp,
+                    random.nextInt(5) == 0 ? null : Longs.toByteArray(id));
             if (id % 2500 == 0) {
                 flushMemtable();
             }
@@ -262,7 +265,9 @@ class KeyspaceTest {
         AscendingLookUps lookUps = new AscendingLookUps(keyspace.openSnapshot(timestamp - 500));
         long id = 0;
         for (int count = 0; count < 50_000; count++) {
-            id = random.nextInt(150) == 0 ? random.nextInt(3100) : id + 1 + random.nextInt(random.nextInt(40) == 0 ? 9 : 2);
+            id = random.nextInt(150) == 0
+                    ? random.nextInt(3100)
+                    : id + 1 + random.nextInt(random.nextInt(40) == 0 ? 9 : 2);
             byte[] key = KeyCodec.encode(id).getArray();
             assertThat(lookUps.get(key)).as("value of %s", id).isEqualTo(plain.get(key));
         }
