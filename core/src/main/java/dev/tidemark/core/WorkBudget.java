@@ -47,6 +47,10 @@ public final class WorkBudget {
         return ScopedValue.where(CURRENT, this).call(work::get);
     }
 
+    public long getRemainingSteps() {
+        return remainingSteps;
+    }
+
     public long getChargedSteps() {
         return initialSteps - remainingSteps;
     }

@@ -74,7 +74,7 @@ public final class WriteExpansion {
     }
 
     /** Returns whether inserted keys can collide. Hidden row ids and the keys of a backup are unique by construction, and additive rows are summed. */
-    static boolean hasChosenKeys(TableDefinition table) {
+    public static boolean hasChosenKeys(TableDefinition table) {
         return table.kind() != TableKind.ACCUMULATION
                 && table.kind() != TableKind.RESTORING
                 && !(table.kind() == TableKind.BASE

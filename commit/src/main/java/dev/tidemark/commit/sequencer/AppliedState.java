@@ -59,8 +59,8 @@ public final class AppliedState {
 
     /** Returns a sequencer that continues after the last applied entry. See its constructor for the parameters. */
     public synchronized Sequencer createSequencer(
-            long usedTimestamp, long maxTailBytes, SequencerClock clock, SequencerMetrics metrics) {
+            long usedTimestamp, Sequencer.Resources resources, SequencerClock clock, SequencerMetrics metrics) {
         LockHistory copy = new LockHistory(locks.takeSnapshot(state.since()));
-        return new Sequencer(state, copy, usedTimestamp, maxTailBytes, clock, metrics);
+        return new Sequencer(state, copy, usedTimestamp, resources, clock, metrics);
     }
 }

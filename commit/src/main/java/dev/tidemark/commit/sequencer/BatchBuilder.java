@@ -20,6 +20,7 @@ final class BatchBuilder {
     private long previousTimestamp;
     private long lastTimestamp;
     private boolean hasTimestamp;
+    private boolean isConsecutive;
     private long sectionBytes;
     /** Continues the chain at {@code previousTimestamp}, with timestamps above {@code usedTimestamp}. */
     BatchBuilder(SequencerClock clock, long previousTimestamp, long usedTimestamp) {
@@ -30,9 +31,21 @@ final class BatchBuilder {
 
     /** Returns a timestamp above all earlier ones, whatever the clock does. Those of one entry are consecutive. */
     long takeTimestamp() {
-        lastTimestamp = hasTimestamp ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.readMicros());
+        lastTimestamp =
+                hasTimestamp || isConsecutive ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.readMicros());
         hasTimestamp = true;
         return lastTimestamp;
+    }
+
+    /** Returns the next timestamp. Until {@link #endConsecutiveTimestamps} the further ones follow it without a gap, also across entries. */
+    long startConsecutiveTimestamps() {
+        lastTimestamp = hasTimestamp ? lastTimestamp : Math.max(lastTimestamp, clock.readMicros() - 1);
+        isConsecutive = true;
+        return lastTimestamp + 1;
+    }
+
+    void endConsecutiveTimestamps() {
+        isConsecutive = false;
     }
 
     long getLastTimestamp() {

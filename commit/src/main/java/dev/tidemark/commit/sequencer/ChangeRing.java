@@ -65,6 +65,7 @@ final class ChangeRing {
     private final EvictionListener listener;
     private long oldestSequence = NONE + 1;
     private long nextSequence = NONE + 1;
+    private long firstSpeculativeSequence = Long.MAX_VALUE;
     private long dataEnd;
 
     /** What {@link #listener} last learned. It need not learn of each row of a statement. */
@@ -75,6 +76,11 @@ final class ChangeRing {
     /** Learns of the changes that the ring no longer holds. */
     interface EvictionListener {
         void recordEviction(int tableId, long timestamp);
+    }
+
+    /** Learns of a removed change, and of the previous one of its table. */
+    interface RemovalListener {
+        void recordRemoval(int tableId, long previousSequence);
     }
 
     ChangeRing(long maxBytes, EvictionListener listener) {
@@ -111,6 +117,32 @@ final class ChangeRing {
     void appendMarker(int tableId, int keyHash, long timestamp) {
         fillSlot(tableId, keyHash, timestamp, 0);
         nextSequence++;
+    }
+
+    void startSpeculation() {
+        firstSpeculativeSequence = nextSequence;
+    }
+
+    void endSpeculation() {
+        firstSpeculativeSequence = Long.MAX_VALUE;
+    }
+
+    /** Returns whether {@link #removeChangesAfter} may still remove the change {@code sequence}. */
+    boolean isSpeculative(long sequence) {
+        return sequence >= firstSpeculativeSequence;
+    }
+
+    /** Removes the changes after {@code timestamp}, newest first. Later changes get their sequences again. Evicted ones do not return. */
+    void removeChangesAfter(long timestamp, RemovalListener removalListener) {
+        while (isAfter(nextSequence - 1, timestamp)) {
+            int slot = getSlot(--nextSequence);
+            int tableId = (int) (slots[slot + IDENTITY] >>> Integer.SIZE);
+            buckets.replaceNewest((int) slots[slot + IDENTITY] + tableId, slots[slot + PREVIOUS_IN_BUCKET]);
+            dataEnd = slots[slot + DATA_POSITION];
+            removalListener.recordRemoval(tableId, slots[slot + PREVIOUS_IN_TABLE]);
+        }
+        Arrays.fill(searchedTimestamps, Long.MIN_VALUE);
+        evictedTimestamp = Long.MIN_VALUE;
     }
 
     long getOldestSequence() {
@@ -164,16 +196,16 @@ final class ChangeRing {
     }
 
     /**
-     * The same for any of {@code keyHashes}, which it overwrites. It advances the searches of all buckets together, without a
+     * The same for any of the first {@code hashCount} of {@code keyHashes}, which it overwrites. It advances the searches of all buckets together, without a
      * branch that depends on a loaded value, so that the processor overlaps their cache misses.
      */
-    boolean containsAnyHash(int tableId, int[] keyHashes, long minSequence) {
-        long[] sequences = new long[keyHashes.length];
-        for (int index = 0; index < keyHashes.length; index++) {
+    boolean containsAnyHash(int tableId, int[] keyHashes, int hashCount, long minSequence) {
+        long[] sequences = new long[hashCount];
+        for (int index = 0; index < hashCount; index++) {
             sequences[index] = buckets.getNewest(keyHashes[index] + tableId, nextSequence);
         }
         boolean isFound = false;
-        for (int count = keyHashes.length; count > 0 && !isFound; ) {
+        for (int count = hashCount; count > 0 && !isFound; ) {
             int remainingCount = 0;
             for (int index = 0; index < count; index++) {
                 long sequence = sequences[index];

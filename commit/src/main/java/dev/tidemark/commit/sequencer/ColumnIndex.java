@@ -20,6 +20,7 @@ import java.util.Set;
  */
 final class ColumnIndex {
     private static final int BATCH_SIZE = 64;
+    private static final int MAX_GAP = 4_096;
 
     private final ChangeRing ring;
     private final int slotMask;
@@ -39,6 +40,11 @@ final class ColumnIndex {
 
     private long lastSequence = ChangeRing.NONE;
 
+    /** The changes from this sequence on were too many for the index, or for a budget of {@link #excessSteps}. */
+    private long excessSequence = ChangeRing.NONE;
+
+    private long excessSteps;
+
     /** {@code slotCount} must be a power of two. A change takes a second slot if it alters the indexed columns. */
     ColumnIndex(ChangeRing ring, int slotCount) {
         this.ring = ring;
@@ -53,6 +59,7 @@ final class ColumnIndex {
     void reset(List<Integer> newColumns) {
         columns = newColumns.stream().mapToInt(Integer::intValue).toArray();
         firstSequence = Long.MAX_VALUE;
+        excessSequence = ChangeRing.NONE;
     }
 
     /**
@@ -61,23 +68,79 @@ final class ColumnIndex {
      * @throws TooLargeException if they do not fit
      */
     void indexChanges(long minSequence, long newestSequence, WorkBudget scanBudget) {
-        boolean continues = firstSequence <= minSequence && minSequence <= lastSequence + 1;
-        LongArrayList added = new LongArrayList();
-        ring.collectTableChanges(continues ? lastSequence + 1 : minSequence, newestSequence, scanBudget, added);
-        if (!continues) {
-            oldestEntry = nextEntry;
-            firstSequence = minSequence;
+        // Filling a short gap keeps the older entries, which requests that have waited longer need.
+        if (firstSequence <= lastSequence + 1
+                && minSequence - lastSequence <= MAX_GAP
+                && lastSequence + 1 >= ring.getOldestSequence()) {
+            addNewChanges(newestSequence, scanBudget);
+        } else {
+            restartAt(ring.getNewestSequence() + 1);
         }
+        if (firstSequence > minSequence) {
+            rebuildFrom(minSequence, newestSequence, scanBudget);
+        }
+    }
+
+    /** Afterwards the index is up to date, even if it is empty because this has failed. No later call repeats the work. */
+    private void addNewChanges(long newestSequence, WorkBudget scanBudget) {
+        try {
+            LongArrayList added = new LongArrayList();
+            ring.collectTableChanges(lastSequence + 1, newestSequence, scanBudget, added);
+            addChanges(added);
+            lastSequence = ring.getNewestSequence();
+        } catch (RuntimeException | StackOverflowError e) {
+            // An index that lacks some of the changes would hide conflicts.
+            restartAt(ring.getNewestSequence() + 1);
+            throw e;
+        }
+    }
+
+    private void rebuildFrom(long minSequence, long newestSequence, WorkBudget scanBudget) {
+        long budgetSteps = scanBudget.getRemainingSteps();
+        if (minSequence <= excessSequence && budgetSteps <= excessSteps) {
+            // Finding this out again would cost each late request as much as thousands of others, and make more of them
+            // late.
+            throw new TooLargeException();
+        }
+        LongArrayList added = new LongArrayList();
+        try {
+            ring.collectTableChanges(minSequence, newestSequence, scanBudget, added);
+        } catch (WorkBudget.ExhaustedException e) {
+            recordExcess(added.isEmpty() ? newestSequence : added.topLong() - 1, budgetSteps);
+            throw e;
+        }
+        restartAt(minSequence);
         try {
             addChanges(added);
         } catch (RuntimeException | StackOverflowError e) {
-            // An index that lacks some of the changes would hide conflicts.
-            firstSequence = Long.MAX_VALUE;
+            restartAt(ring.getNewestSequence() + 1);
             throw e;
         }
-        lastSequence = ring.getNewestSequence();
         if (firstSequence > minSequence) {
+            recordExcess(firstSequence - 1, Long.MAX_VALUE);
             throw new TooLargeException();
+        }
+    }
+
+    /** Empties the index. The caller must add the changes from {@code sequence} on. */
+    private void restartAt(long sequence) {
+        oldestEntry = nextEntry;
+        firstSequence = sequence;
+        lastSequence = ring.getNewestSequence();
+    }
+
+    private void recordExcess(long sequence, long budgetSteps) {
+        excessSequence = sequence;
+        excessSteps = budgetSteps;
+    }
+
+    /** Removes the entries of the changes that the ring has just removed. */
+    void removeMissingChanges() {
+        lastSequence = Math.min(lastSequence, ring.getNewestSequence());
+        excessSequence = ChangeRing.NONE;
+        while (isAtOrAfter(nextEntry - 1, ring.getNewestSequence() + 1)) {
+            int slot = getSlot(--nextEntry);
+            buckets.replaceNewest(hashes[slot], previousInBucket[slot]);
         }
     }
 
@@ -111,7 +174,7 @@ final class ColumnIndex {
     /**
      * Returns the primary keys of the changes from {@code minSequence} on that have the hash of one of {@code columnKeys}.
      *
-     * <p>An entry that has a newer one with its hash and its primary key adds nothing to any search, and is unlinked. A search
+     * <p>An entry that has a newer one with its hash and its primary key adds nothing to any search, and is unlinked unless that one is speculative. A search
      * therefore costs the rows that changed, and not the number of their changes.
      */
     Set<Bytes> findPrimaryKeys(Set<Bytes> columnKeys, long minSequence, WorkBudget scanBudget) {
@@ -127,7 +190,10 @@ final class ColumnIndex {
                 int slot = getSlot(entry);
                 if (hashes[slot] != hash) {
                     newerSlot = slot;
-                } else if (searchesByKey.put(ring.getChange(sequences[slot]).readKey(), searchNumber) == searchNumber) {
+                } else if (searchesByKey.put(
+                                ring.getChange(sequences[slot]).readKey(),
+                                ring.isSpeculative(sequences[slot]) ? 0 : searchNumber)
+                        == searchNumber) {
                     previousInBucket[newerSlot] = previousInBucket[slot];
                 } else {
                     scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);

@@ -56,6 +56,15 @@ final class EntryWriter {
         return builder.takeTimestamp();
     }
 
+    /** See {@link BatchBuilder#startConsecutiveTimestamps}. */
+    long startConsecutiveTimestamps() {
+        return builder.startConsecutiveTimestamps();
+    }
+
+    void endConsecutiveTimestamps() {
+        builder.endConsecutiveTimestamps();
+    }
+
     long getLastTimestamp() {
         return builder.getLastTimestamp();
     }
@@ -63,6 +72,7 @@ final class EntryWriter {
     void appendControl(ControlRecord record) {
         if (record instanceof ControlRecord.CatalogChanged(Catalog catalog)) {
             invalidateAlteredTables(catalog);
+            tail.assignTables(catalog, getLastTimestamp());
         }
         state = state.apply(record);
         builder.addControl(record);
@@ -92,8 +102,12 @@ final class EntryWriter {
                 reference.rows().skippedRows().getLength()));
     }
 
-    /** Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps. */
-    List<Long> appendTransactions(CommitRequest request, FoldEvaluator.Result result) {
+    /**
+     * Appends the transactions of {@code request} up to its last commit point that {@code result} reaches, and returns their timestamps.
+     *
+     * @param target the part of the tail that lacks their changes, if any
+     */
+    List<Long> appendTransactions(CommitRequest request, FoldEvaluator.Result result, @Nullable Tail target) {
         List<TransactionEnd> transactions = request.transactions();
         int committedCount = transactions.size();
         while (committedCount > 0 && !isReached(transactions.get(committedCount - 1), result)) {
@@ -110,7 +124,9 @@ final class EntryWriter {
             for (; statementIndex < transaction.endIndex(); statementIndex++) {
                 if (!request.statements().get(statementIndex).isDiscarded()) {
                     EncodedEffect effect = result.effects().get(statementIndex);
-                    tail.appendChanges(timestamp, effect);
+                    if (target != null) {
+                        target.appendChanges(timestamp, effect);
+                    }
                     sizeBytes += effect.changes().getLength() + effect.output().getLength();
                 }
             }
@@ -192,6 +208,11 @@ final class EntryWriter {
             finishedBatches.add(builder.build());
             mustEndEntry = false;
         }
+    }
+
+    /** Returns how many bytes the current entry takes before it is three quarters full. */
+    long getBulkAllowanceBytes() {
+        return TARGET_ENTRY_BYTES / 4 * 3 - builder.getSizeBytes();
     }
 
     boolean hasFinishedBatch() {

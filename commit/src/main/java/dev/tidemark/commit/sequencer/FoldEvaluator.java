@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,8 +142,7 @@ final class FoldEvaluator {
     @Nullable
     Result foldRequest(CommitRequest request, ClusterState state, long timestamp) {
         Catalog catalog = state.catalog();
-        FoldBudgets budgets = FoldBudgets.create(request);
-        try {
+        return runFold(request, budgets -> {
             if (hasConflict(request.reads().validated(), request, catalog, budgets)) {
                 return null;
             }
@@ -158,6 +158,24 @@ final class FoldEvaluator {
                 };
                 return result == null || changesValidatedRead(request, result, budgets) ? null : result;
             });
+        });
+    }
+
+    /** Folds the stale rows of {@code request}, which is {@code BY_ROW}. Returns null if that is not enough. */
+    @Nullable
+    PartialFold foldRows(CommitRequest request, Catalog catalog) {
+        return runFold(
+                request,
+                budgets -> budgets.evaluation()
+                        .<@Nullable PartialFold>run(
+                                new RowFoldEvaluator(tail, plans, contention, request, catalog, budgets)::foldRows));
+    }
+
+    /** Returns null if {@code fold} fails or exceeds its budgets. */
+    private <T> @Nullable T runFold(CommitRequest request, Function<FoldBudgets, @Nullable T> fold) {
+        FoldBudgets budgets = FoldBudgets.create(request);
+        try {
+            return fold.apply(budgets);
         } catch (TooLargeException | WorkBudget.ExhaustedException | SqlException e) {
             return null;
         } catch (RuntimeException | StackOverflowError e) {
@@ -237,7 +255,8 @@ final class FoldEvaluator {
     }
 
     private @Nullable Result foldByRow(CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
-        Result result = new RowFoldEvaluator(tail, plans, contention, request, catalog, budgets).foldRows();
+        PartialFold fold = new RowFoldEvaluator(tail, plans, contention, request, catalog, budgets).foldRows();
+        Result result = fold == null ? null : fold.createResult(request);
         return result != null ? result : reevaluateRequest(request, catalog, timestamp, budgets);
     }
 
@@ -246,7 +265,9 @@ final class FoldEvaluator {
         stepCount += DATAFLOW_STEPS;
         List<CarriedRead> reads = request.reads().carried().decode();
         List<CarriedRead> currentReads = new ArrayList<>(replaceQueueHead(request, reads, catalog, timestamp, budgets));
-        Map<ReadSpec, ReadSpec> cacheKeys = ReducedReadCache.findKeys(reads, catalog, budgets.scan());
+        // A cached result must reflect the changes of all shards.
+        Map<ReadSpec, ReadSpec> cacheKeys =
+                tail.isView() ? Map.of() : ReducedReadCache.findKeys(reads, catalog, budgets.scan());
         Map<ReadSpec, List<Update>> changesByRead = new IdentityHashMap<>(reads.size());
         Set<ReadSpec> replacedSpecs = new HashSet<>();
         long updateCount = 0;

@@ -20,12 +20,15 @@ final class IdMarkers {
     /** The ring holds every marker after this timestamp. */
     private long horizon;
 
-    IdMarkers(long startTimestamp, long maxTailBytes) {
-        horizon = startTimestamp;
+    IdMarkers(long maxTailBytes) {
         ring = new ChangeRing(
                 Math.clamp(maxTailBytes / TAIL_BYTES_PER_MARKER, MIN_COUNT, MAX_COUNT),
                 0,
                 (_, timestamp) -> horizon = timestamp);
+    }
+
+    void start(long timestamp) {
+        horizon = timestamp;
     }
 
     void markId(int idHash, long timestamp) {

@@ -2,7 +2,6 @@ package dev.tidemark.commit.sequencer;
 
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.change.EffectBuilder;
-import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.change.RowPlan;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.TooLargeException;
@@ -17,7 +16,6 @@ import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -43,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * did on the gateway.
  */
 final class RowFoldEvaluator {
-    private static final int MAX_EVALUATED_BYTES = Math.min(2 * RequestLimits.DEFAULT.maxBytes(), Limits.MAX_ROW_BYTES);
-
     private final Tail tail;
     private final PlanRegistry plans;
     private final ContentionTracker contention;
@@ -77,14 +73,8 @@ final class RowFoldEvaluator {
         this.budgets = budgets;
     }
 
-    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, has a guard that may have changed, is discarded and has a stale row, or gives another result than its client received. */
-    FoldEvaluator.@Nullable Result foldRows() {
-        @Nullable StatementPatch[] patches = computePatches();
-        return patches == null ? null : applyPatches(request, patches, updateCount);
-    }
-
-    /** Returns the patch of each statement, which is null if it is unchanged; or null if they must be evaluated as a whole. */
-    private @Nullable StatementPatch @Nullable [] computePatches() {
+    /** Returns null if the statements must be evaluated as a whole: one fails, changes a key, may insert a stale one, has a guard that may have changed, or is discarded and has a stale row. */
+    PartialFold.@Nullable ByRow foldRows() {
         @Nullable
         StatementPatch[] patches = new StatementPatch[request.statements().size()];
         try {
@@ -105,21 +95,7 @@ final class RowFoldEvaluator {
         } catch (SqlException e) {
             return null;
         }
-        return patches;
-    }
-
-    private static FoldEvaluator.@Nullable Result applyPatches(
-            CommitRequest request, @Nullable StatementPatch[] patches, long updateCount) {
-        List<EncodedEffect> effects = new ArrayList<>(patches.length);
-        for (StatementPatch patch : patches) {
-            EncodedEffect effect =
-                    patch == null ? getEffect(request.statements().get(effects.size())) : patch.createEffect();
-            if (effect == null) {
-                return null;
-            }
-            effects.add(effect);
-        }
-        return new FoldEvaluator.Result(effects, null, List.of(), updateCount);
+        return new PartialFold.ByRow(patches, updateCount, evaluatedBytes);
     }
 
     /** Returns whether the tail holds all changes of the scanned table, and none that a guard has read. */
@@ -164,7 +140,8 @@ final class RowFoldEvaluator {
 
     private boolean mayInsertStaleKey(EncodedEffect effect) {
         for (ChangeCursor changes = new ChangeCursor(effect.changes()); changes.advance(); ) {
-            if (tail.mayHaveChangedKey(changes.getTableId(), changes.getKeyHash(), request.readTimestamp())) {
+            if (!tail.isUnsharded(changes.getTableId())
+                    && tail.mayHaveChangedKey(changes.getTableId(), changes.getKeyHash(), request.readTimestamp())) {
                 return true;
             }
         }
@@ -338,7 +315,7 @@ final class RowFoldEvaluator {
 
         private void countBytes(int byteCount) {
             evaluatedBytes += byteCount;
-            if (evaluatedBytes > MAX_EVALUATED_BYTES) {
+            if (evaluatedBytes > PartialFold.ByRow.MAX_EVALUATED_BYTES) {
                 throw new TooLargeException();
             }
         }

@@ -22,6 +22,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,9 @@ public final class Sequencer {
     /** A long queue of waiters resumes in slices, so that other commits are ordered between them. */
     private static final int MAX_RESUMED_COUNT = 16;
 
+    /** A chunk waits for an entry that commits have not filled, but for no more than this many, so that a stage finishes under overload too. */
+    private static final int MAX_PASSED_ENTRY_COUNT = 3;
+
     private final SequencerClock clock;
     private final SequencerMetrics metrics;
     private final Tail tail;
@@ -53,10 +57,17 @@ public final class Sequencer {
     private final DiskAdmission disks;
     private final FoldQueue foldQueue = new FoldQueue();
 
+    private final @Nullable ShardedOrdering shards;
+    private final int minRunLength;
+    private final long startMicros;
     private final LockManager locks;
     private final Queue<Pending<SequencerRequest.AppendChunk>> pendingChunks = new ArrayDeque<>();
     private long commitRequestCount;
     private long lastBatchMicros;
+
+    /** The entries that have been appended while the first of {@link #pendingChunks} waited. */
+    private int passedEntryCount;
+
     private long lastDecayMicros;
     private volatile long tailSpanMicros;
 
@@ -72,10 +83,32 @@ public final class Sequencer {
 
     private record Pending<T>(T request, CompletableFuture<SequencerResponse> recipient) {}
 
+    /** The options of a sequencer with its unused tail, which takes long to allocate, and the threads of its shards. */
+    public static final class Resources {
+        private final SequencerOptions options;
+        private final ShardRunner runner;
+        private final Tail tail;
+
+        public Resources(SequencerOptions options, ShardRunner runner) {
+            this.options = options;
+            this.runner = runner;
+            tail = new Tail(options.maxTailBytes(), options.shardCount());
+        }
+
+        /** Returns those of a sequencer without shards. */
+        public static Resources createSerial(long maxTailBytes) {
+            return new Resources(new SequencerOptions(maxTailBytes, 1), ShardRunner.INLINE);
+        }
+    }
+
     /** Starts without knowledge of earlier locks. */
     public Sequencer(
-            ClusterState state, long usedTimestamp, long maxTailBytes, SequencerClock clock, SequencerMetrics metrics) {
-        this(state, new LockHistory(state.lastTimestamp()), usedTimestamp, maxTailBytes, clock, metrics);
+            ClusterState state,
+            long usedTimestamp,
+            Resources resources,
+            SequencerClock clock,
+            SequencerMetrics metrics) {
+        this(state, new LockHistory(state.lastTimestamp()), usedTimestamp, resources, clock, metrics);
     }
 
     /**
@@ -87,19 +120,62 @@ public final class Sequencer {
             ClusterState state,
             LockHistory lockHistory,
             long usedTimestamp,
-            long maxTailBytes,
+            Resources resources,
             SequencerClock clock,
             SequencerMetrics metrics) {
         this.clock = clock;
         this.metrics = metrics;
-        tail = new Tail(state.lastTimestamp(), maxTailBytes);
+        tail = resources.tail;
+        tail.start(state.lastTimestamp(), state.catalog());
         entryWriter = new EntryWriter(state, new BatchBuilder(clock, state.lastTimestamp(), usedTimestamp), tail);
         foldEvaluator = new FoldEvaluator(tail, plans, contention);
         disks = new DiskAdmission(entryWriter);
         scheduler = new CommitScheduler(tail, entryWriter, clock, metrics);
         locks = new LockManager(lockHistory, tail, entryWriter, clock);
-        lastDecayMicros = clock.getMonotonicMicros();
+        minRunLength = resources.options.minRunLength();
+        shards = tail.getShardCount() == 1
+                ? null
+                : new ShardedOrdering(
+                        new ShardedOrdering.Components(tail, entryWriter, plans, contention, metrics),
+                        resources.options.maxRunSteps(),
+                        resources.runner,
+                        this::commitFolded);
+        startMicros = clock.getMonotonicMicros();
+        lastDecayMicros = startMicros;
         lastBatchMicros = lastDecayMicros - HEARTBEAT_INTERVAL_MICROS;
+    }
+
+    /** Moves the requests that the shards can order before the others, which would interrupt their runs. */
+    public void groupShardable(List<Submission> submissions) {
+        if (shards != null && submissions.size() >= minRunLength) {
+            submissions.sort(Comparator.comparing(submission -> !shards.isShardable(submission)));
+        }
+    }
+
+    /** Has the effect of {@link #submitRequest} for each of {@code submissions}. Long runs of small commits use the shards. */
+    public void submitRequests(List<Submission> submissions) {
+        boolean usesShards = submissions.size() >= minRunLength;
+        for (int index = 0; index < submissions.size(); ) {
+            int endIndex = index;
+            while (usesShards
+                    && shards != null
+                    && endIndex < submissions.size()
+                    && shards.isShardable(submissions.get(endIndex))) {
+                endIndex++;
+            }
+            if (shards != null && endIndex - index >= minRunLength) {
+                int orderedCount = shards.orderRun(submissions.subList(index, endIndex));
+                // Further runs would probably end early too.
+                usesShards = orderedCount + 1 >= minRunLength;
+                index += orderedCount;
+                endIndex = index;
+            }
+            for (; index <= endIndex && index < submissions.size(); index++) {
+                submitRequest(
+                        submissions.get(index).getRequest(),
+                        submissions.get(index).getRecipient());
+            }
+        }
     }
 
     /** Orders {@code request}. {@code recipient} is completed through a later {@link Batch}. */
@@ -164,7 +240,9 @@ public final class Sequencer {
 
     /** Returns the next entry to append, if any. An entry takes at most one chunk, so that chunks never crowd out commits. */
     public @Nullable Batch pollBatch() {
-        if (!entryWriter.hasFinishedBatch() && !pendingChunks.isEmpty()) {
+        if ((!entryWriter.hasFinishedBatch() || passedEntryCount >= MAX_PASSED_ENTRY_COUNT)
+                && !pendingChunks.isEmpty()) {
+            passedEntryCount = -1;
             Pending<SequencerRequest.AppendChunk> pending = pendingChunks.remove();
             entryWriter.sendAfterCommit(pending.recipient(), appendChunk(pending.request()));
         }
@@ -172,7 +250,9 @@ public final class Sequencer {
         Batch batch = entryWriter.pollBatch(nowMicros - lastBatchMicros >= HEARTBEAT_INTERVAL_MICROS);
         if (batch != null) {
             lastBatchMicros = nowMicros;
-            tailSpanMicros = getLastTimestamp() - tail.getEvictedTimestamp();
+            passedEntryCount = pendingChunks.isEmpty() ? 0 : passedEntryCount + 1;
+            // The tail of a new cluster starts at timestamp 0.
+            tailSpanMicros = Math.min(nowMicros - startMicros, getLastTimestamp() - tail.getEvictedTimestamp());
         }
         return batch;
     }
@@ -188,6 +268,11 @@ public final class Sequencer {
     /** Returns whether a full entry is waiting, so that further requests should wait too. */
     public boolean isBacklogged() {
         return entryWriter.hasFinishedBatch();
+    }
+
+    /** Returns how many bytes of bulk commits the next entry still takes. Its rest is for the other commits, which then need not wait for a later one. */
+    long getBulkAllowanceBytes() {
+        return entryWriter.getBulkAllowanceBytes();
     }
 
     public long getLastTimestamp() {
@@ -243,10 +328,23 @@ public final class Sequencer {
         }
     }
 
+    private boolean commitFolded(Submission submission, FoldEvaluator.Result result, @Nullable Tail target) {
+        PendingCommit pending = new PendingCommit(
+                (CommitRequest) submission.getRequest(),
+                submission.getRecipient(),
+                commitRequestCount++,
+                clock.getMonotonicMicros());
+        if (checkPreconditions(pending.request()) instanceof SequencerResponse refusal) {
+            scheduler.sendResponse(pending, refusal);
+            return false;
+        }
+        return appendUnlessDeferred(pending, result, target);
+    }
+
     private void foldCommit(PendingCommit pending, Origin origin) {
         CommitRequest request = pending.request();
         if (origin == Origin.GATEWAY && foldEvaluator.isValidByHashes(request)) {
-            appendUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request));
+            appendUnlessDeferred(pending, FoldEvaluator.Result.ofUnchanged(request), tail);
         } else if (origin == Origin.GATEWAY && mustQueueFold(request)) {
             metrics.queuedFolds().increment();
             foldQueue.add(pending);
@@ -255,7 +353,7 @@ public final class Sequencer {
                 && (result.foldedUpdateCount() == 0
                         || request.locks() == null
                         || !locks.preventsFolding(request.locks()))) {
-            appendUnlessDeferred(pending, result);
+            appendUnlessDeferred(pending, result, tail);
         } else {
             // The refill of another request can make one that needs it foldable.
             scheduler.handleMismatch(
@@ -312,17 +410,19 @@ public final class Sequencer {
         return openStage != null && openStage.isComplete(stage.chunkCount()) ? null : refuseDroppedStage();
     }
 
-    private void appendUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result) {
+    /** Returns whether it has appended the commit. {@code target} is the part of the tail that lacks its changes, if any. */
+    private boolean appendUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result, @Nullable Tail target) {
         if (disks.checkCommit(pending.request(), result.effects()) instanceof SequencerResponse refusal) {
             scheduler.sendResponse(pending, refusal);
         } else if (!scheduler.tryDefer(pending, new ProposedChanges(pending.request(), result.effects()))) {
-            scheduler.sendResponse(pending, appendCommit(pending.request(), result));
+            scheduler.sendResponse(pending, appendCommit(pending.request(), result, target));
+            return true;
         }
+        return false;
     }
 
-    private SequencerResponse appendCommit(CommitRequest request, FoldEvaluator.Result result) {
-
-        List<Long> timestamps = entryWriter.appendTransactions(request, result);
+    private SequencerResponse appendCommit(CommitRequest request, FoldEvaluator.Result result, @Nullable Tail target) {
+        List<Long> timestamps = entryWriter.appendTransactions(request, result, target);
         disks.recordCommit(request, result.effects());
         scheduler.chooseSuccessors(request, result);
         metrics.transactions().increment(timestamps.size());

@@ -11,7 +11,9 @@ public record SequencerMetrics(
         Counter mismatches,
         Counter reservations,
         Counter deferrals,
-        Counter chunks) {
+        Counter chunks,
+        Counter shardedCommits,
+        Counter shardRollbacks) {
     public static SequencerMetrics register(MeterRegistry registry) {
         return new SequencerMetrics(
                 registry.counter("tidemark.sequencer.transactions"),
@@ -20,6 +22,8 @@ public record SequencerMetrics(
                 registry.counter("tidemark.sequencer.mismatches"),
                 registry.counter("tidemark.sequencer.reservations"),
                 registry.counter("tidemark.sequencer.deferrals"),
-                registry.counter("tidemark.sequencer.chunks"));
+                registry.counter("tidemark.sequencer.chunks"),
+                registry.counter("tidemark.sequencer.sharded.commits"),
+                registry.counter("tidemark.sequencer.shard.rollbacks"));
     }
 }

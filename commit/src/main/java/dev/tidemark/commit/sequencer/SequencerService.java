@@ -25,10 +25,9 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
+import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,15 +45,21 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** While the log is busy, the thread orders about this many requests per wake-up, which costs as much as ordering one. */
     private static final int REQUESTS_PER_WAKE_UP = 8;
 
+    /** Shards need longer runs, and take less time for them. */
+    private static final int MAX_SHARDED_REQUESTS_PER_POLL = 512;
+
+    private static final int SHARDED_REQUESTS_PER_WAKE_UP = 128;
+
     private static final long IDLE_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RESERVATION_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NOT_LEADING = -1;
 
     private final Transport transport;
-    private final long maxTailBytes;
+    private final SequencerOptions options;
+    private final @Nullable ShardThreads shardThreads;
     private final SequencerMetrics metrics;
     private final StandbyWarmUp warmUp;
-    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final SubmissionQueue submissions = new SubmissionQueue();
     private final AtomicInteger unansweredCount = new AtomicInteger();
     private final Thread thread;
     private final EntryAppender appender;
@@ -66,16 +71,15 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private volatile DiskLimits diskLimits = DiskLimits.UNLIMITED;
     private volatile boolean closed;
 
-    private record Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {}
-
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
     private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed, WriteRing writes) {}
 
-    public SequencerService(long maxTailBytes, Transport transport, MeterRegistry registry) {
-        this.maxTailBytes = maxTailBytes;
+    public SequencerService(SequencerOptions options, Transport transport, MeterRegistry registry) {
+        this.options = options;
+        shardThreads = options.shardCount() == 1 ? null : new ShardThreads(options.shardCount(), registry);
         this.transport = transport;
         metrics = SequencerMetrics.register(registry);
-        warmUp = new StandbyWarmUp(transport, registry);
+        warmUp = new StandbyWarmUp(options.shardCount(), transport, registry);
         thread = MeteredThreads.createFactory("sequencer", registry).newThread(this::run);
         appender = new EntryAppender(MeteredThreads.createFactory("entry-appender", registry));
         registry.gauge("tidemark.sequencer.queue", unansweredCount);
@@ -200,12 +204,12 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
         int count = unansweredCount.incrementAndGet();
         recipient.whenComplete((_, _) -> unansweredCount.decrementAndGet());
-        submissions.add(new Submission(request, recipient));
+        submissions.add(new Submission(request, recipient, options.shardCount()));
         // If no entry can be appended now, the end of one in flight or of the delay will wake the thread.
         Epoch current = epoch;
         if (current == null
                 || current.window().getDelayNanos(System.nanoTime()) == 0
-                || count % REQUESTS_PER_WAKE_UP == 0) {
+                || count % (shardThreads == null ? REQUESTS_PER_WAKE_UP : SHARDED_REQUESTS_PER_WAKE_UP) == 0) {
             LockSupport.unpark(thread);
         }
         return recipient;
@@ -229,26 +233,36 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private void run() {
         try {
             long usedTimestamp = 0;
+            Sequencer.Resources resources = null;
             while (!closed) {
+                // A follower allocates the tail, so that no commit waits for that after an election.
+                if (resources == null) {
+                    resources = new Sequencer.Resources(
+                            options, Objects.requireNonNullElse(shardThreads, ShardRunner.INLINE));
+                }
                 long term = leadingTerm;
                 if (term == NOT_LEADING) {
                     refuseSubmissions();
                     warmUp.orderPendingSample(getState());
                 } else {
-                    usedTimestamp = runEpoch(term, usedTimestamp);
+                    usedTimestamp = runEpoch(term, usedTimestamp, resources);
+                    resources = null;
                 }
                 LockSupport.parkNanos(IDLE_PARK_NANOS);
             }
             refuseSubmissions();
             appender.close();
+            if (shardThreads != null) {
+                shardThreads.close();
+            }
         } catch (RuntimeException | Error e) {
             FailStop.halt("the sequencer failed", e);
         }
     }
 
     /** Runs one sequencer and returns the last timestamp that it took. */
-    private long runEpoch(long term, long usedTimestamp) {
-        Sequencer sequencer = applied.createSequencer(usedTimestamp, maxTailBytes, SequencerClock.SYSTEM, metrics);
+    private long runEpoch(long term, long usedTimestamp, Sequencer.Resources resources) {
+        Sequencer sequencer = applied.createSequencer(usedTimestamp, resources, SequencerClock.SYSTEM, metrics);
         Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean(), new WriteRing());
         epoch = current;
         long topologyVersion = -1;
@@ -275,16 +289,15 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     private boolean orderSubmissions(Sequencer sequencer) {
-        int count = 0;
-        while (count < MAX_REQUESTS_PER_POLL && !sequencer.isBacklogged()) {
-            Submission submission = submissions.poll();
-            if (submission == null) {
-                break;
-            }
-            sequencer.submitRequest(submission.request(), submission.recipient());
-            count++;
+        if (sequencer.isBacklogged()) {
+            return false;
         }
-        return count > 0;
+        List<Submission> polled = submissions.pollSubmissions(
+                shardThreads == null ? MAX_REQUESTS_PER_POLL : MAX_SHARDED_REQUESTS_PER_POLL,
+                sequencer.getBulkAllowanceBytes());
+        sequencer.groupShardable(polled);
+        sequencer.submitRequests(polled);
+        return !polled.isEmpty();
     }
 
     private boolean appendBatch(Epoch current) {
@@ -309,8 +322,11 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     private void refuseSubmissions() {
-        for (Submission submission = submissions.poll(); submission != null; submission = submissions.poll()) {
-            submission.recipient().completeExceptionally(LeaderClient.createNotLeaderError());
-        }
+        List<Submission> polled;
+        do {
+            polled = submissions.pollSubmissions(MAX_REQUESTS_PER_POLL, Long.MAX_VALUE);
+            polled.forEach(
+                    submission -> submission.getRecipient().completeExceptionally(LeaderClient.createNotLeaderError()));
+        } while (!polled.isEmpty());
     }
 }

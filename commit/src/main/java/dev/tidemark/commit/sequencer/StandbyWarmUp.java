@@ -12,6 +12,7 @@ import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,15 @@ final class StandbyWarmUp {
     /** The tail starts this long before a sample's read, so that it covers the time of its request id. */
     private static final long TAIL_LEAD_MICROS = 1_000_000;
 
+    private final int shardCount;
     private final Transport transport;
     private final Counter sampleCounter;
     private final SequencerMetrics unexportedMetrics = SequencerMetrics.register(new SimpleMeterRegistry());
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicReference<@Nullable CommitRequest> pendingSample = new AtomicReference<>();
 
-    StandbyWarmUp(Transport transport, MeterRegistry registry) {
+    StandbyWarmUp(int shardCount, Transport transport, MeterRegistry registry) {
+        this.shardCount = shardCount;
         this.transport = transport;
         sampleCounter = registry.counter("tidemark.sequencer.warm.up.samples");
     }
@@ -93,7 +96,7 @@ final class StandbyWarmUp {
         CommitRequest sample = pendingSample.getAndSet(null);
         if (sample != null && state.topology().getPartitionCount() > 0) {
             try {
-                orderSample(sample, state, unexportedMetrics);
+                orderSample(sample, state, shardCount, unexportedMetrics);
             } catch (RuntimeException | StackOverflowError e) {
                 // No state depends on a sample, and one request must not be able to stop all followers.
                 LOGGER.warn("cannot order a sample of the leader's commit requests", e);
@@ -103,14 +106,17 @@ final class StandbyWarmUp {
     }
 
     /** Orders {@code sample}, and then folds a copy of it, which conflicts with its changes and commits nothing. */
-    static void orderSample(CommitRequest sample, ClusterState state, SequencerMetrics metrics) {
+    static void orderSample(CommitRequest sample, ClusterState state, int shardCount, SequencerMetrics metrics) {
         Sequencer sequencer = new Sequencer(
                 state.applyEntry(Math.max(0, sample.readTimestamp() - TAIL_LEAD_MICROS), Bytes.EMPTY),
                 sample.readTimestamp(),
-                TAIL_BYTES,
+                new Sequencer.Resources(
+                        new SequencerOptions(TAIL_BYTES, 1).withForcedShards(shardCount), ShardRunner.INLINE),
                 SequencerClock.SYSTEM,
                 metrics);
-        sequencer.submitRequest(sample, new CompletableFuture<>());
+        // The shards fold the repeated request too, and roll it back.
+        sequencer.submitRequests(Collections.nCopies(
+                Math.min(shardCount, 2), new Submission(sample, new CompletableFuture<>(), shardCount)));
         sequencer.submitRequest(copyRequest(sample, Map.of(), List.of()), new CompletableFuture<>());
         Objects.requireNonNull(sequencer.pollBatch(), "the first batch of a sequencer")
                 .assembleEntry();

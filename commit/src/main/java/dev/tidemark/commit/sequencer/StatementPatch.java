@@ -35,6 +35,7 @@ final class StatementPatch {
     private final ByteWriter addedChanges = new ByteWriter(256);
     private final List<Update> addedResultRows = new ArrayList<>(1);
     private long addedRowCount;
+    private @Nullable EncodedEffect patchedEffect;
 
     StatementPatch(StatementRequest statement, RowPlan plan) {
         this.statement = statement;
@@ -68,11 +69,27 @@ final class StatementPatch {
         addedChanges.writeRaw(other.addedChanges.getArray(), 0, other.addedChanges.getLength());
         addedResultRows.addAll(other.addedResultRows);
         addedRowCount += other.addedRowCount;
+        patchedEffect = null;
     }
 
-    /** Returns the patched effect, or null if its result is not the one that the client has received. */
-    @Nullable
-    EncodedEffect createEffect() {
+    /** Returns the patched effect. Only {@link #addPatch} may alter the patch afterwards, and not one that has removed copies. */
+    EncodedEffect getEffect() {
+        if (patchedEffect == null) {
+            patchedEffect = createEffect();
+        }
+        return patchedEffect;
+    }
+
+    /** Returns false if the client has received another result than that of the patched effect. */
+    boolean givesReceivedResult() {
+        if (!(statement.received() instanceof ReceivedResult received) || received.digest() == null) {
+            return true;
+        }
+        StatementOutput output = StatementOutput.decode(getEffect().output());
+        return received.digest().equals(ResultDigest.compute(output.rowCount(), output.rows()));
+    }
+
+    private EncodedEffect createEffect() {
         EncodedEffect effect = Objects.requireNonNull(statement.effect());
         if (statement.selection() instanceof Selection.ByKey || statement.selection() instanceof Selection.Guarded) {
             return createEffect(addedChanges, addedRowCount, addedResultRows);
@@ -119,12 +136,7 @@ final class StatementPatch {
         }
     }
 
-    private @Nullable EncodedEffect createEffect(ByteWriter changes, long rowCount, List<Update> resultRows) {
-        if (statement.received() instanceof ReceivedResult received
-                && received.digest() != null
-                && !received.digest().equals(ResultDigest.compute(rowCount, resultRows))) {
-            return null;
-        }
+    private EncodedEffect createEffect(ByteWriter changes, long rowCount, List<Update> resultRows) {
         return new EncodedEffect(
                 Bytes.wrap(changes.toByteArray()),
                 plan.createOutput(rowCount, resultRows).encode());

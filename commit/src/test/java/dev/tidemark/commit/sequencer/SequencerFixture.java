@@ -63,6 +63,13 @@ final class SequencerFixture implements SequencerClock {
     private long wallMicros = 1;
     private long transactionCount;
 
+    /** Returns a tail without shards that starts at timestamp 0. */
+    static Tail createTail(long maxBytes) {
+        Tail tail = new Tail(maxBytes, 1);
+        tail.start(0, Catalog.INITIAL);
+        return tail;
+    }
+
     static ReadSpec selectKey(long id) {
         return ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(id))));
     }
@@ -149,7 +156,7 @@ final class SequencerFixture implements SequencerClock {
     }
 
     private Sequencer createSequencer() {
-        return new Sequencer(state, 0, 1 << 20, this, metrics);
+        return new Sequencer(state, 0, Sequencer.Resources.createSerial(1 << 20), this, metrics);
     }
 
     private void commitEntries() {

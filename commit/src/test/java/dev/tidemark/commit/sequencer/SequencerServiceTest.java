@@ -16,7 +16,8 @@ class SequencerServiceTest {
         Transport unusedTransport = Reflection.newProxy(Transport.class, (_, method, _) -> {
             throw new UnsupportedOperationException(method.getName());
         });
-        try (SequencerService service = new SequencerService(1 << 20, unusedTransport, new SimpleMeterRegistry())) {
+        try (SequencerService service =
+                new SequencerService(new SequencerOptions(1 << 20, 1), unusedTransport, new SimpleMeterRegistry())) {
             service.startLeading(OverrideTerms.GAP + 5, service.getState().lastTimestamp());
             SequencerRequest request = new SequencerRequest.OpenStage(1);
 

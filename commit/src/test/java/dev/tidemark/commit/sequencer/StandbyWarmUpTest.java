@@ -15,7 +15,7 @@ class StandbyWarmUpTest {
         log.submit(sample);
         SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
 
-        StandbyWarmUp.orderSample(sample, log.getState(), metrics);
+        StandbyWarmUp.orderSample(sample, log.getState(), 1, metrics);
 
         assertThat(metrics.transactions().count()).isEqualTo(1);
         assertThat(metrics.mismatches().count()).isEqualTo(1);

@@ -34,8 +34,8 @@ class TailBoundsTest {
     @Property(seed = "1", tries = 25)
     void boundsChangeNoAnswer(@ForAll long seed) {
         Random random = new Random(seed);
-        Tail bounded = new Tail(0, 128 << 10);
-        Tail plain = new Tail(0, 128 << 10);
+        Tail bounded = SequencerFixture.createTail(128 << 10);
+        Tail plain = SequencerFixture.createTail(128 << 10);
         Map<Long, Row> rows = new HashMap<>();
         for (long timestamp = 1; timestamp <= 60; timestamp++) {
             Effect effect = drawEffect(random, rows);
@@ -59,7 +59,7 @@ class TailBoundsTest {
 
     @Test
     void expiryExaminesNoRowOfLaterBatches() {
-        Tail tail = new Tail(0, 4 << 20);
+        Tail tail = SequencerFixture.createTail(4 << 20);
         for (long timestamp = 1; timestamp <= 50; timestamp++) {
             List<RowChange> changes = new ArrayList<>();
             for (long id = 200 * timestamp; id < 200 * (timestamp + 1); id++) {
@@ -77,7 +77,7 @@ class TailBoundsTest {
 
     @Test
     void rowChangesEvictNoIdMarker() {
-        Tail tail = new Tail(0, 4096);
+        Tail tail = SequencerFixture.createTail(4096);
         tail.markId(7, 1);
         Random random = new Random(1);
         for (long timestamp = 2; timestamp < 100; timestamp++) {

@@ -35,7 +35,7 @@ class TailTest {
 
     @Test
     void refusesOnlyReadsThatMayOverlapAStagedCommit() {
-        Tail tail = new Tail(0, 4096);
+        Tail tail = SequencerFixture.createTail(4096);
         tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
         for (ReadSpec spec :
                 List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
@@ -58,7 +58,7 @@ class TailTest {
 
     @Test
     void refusesEveryReadFromBeforeADiscardedStagedCommit() {
-        Tail tail = new Tail(0, 4096);
+        Tail tail = SequencerFixture.createTail(4096);
         for (int timestamp = 1; timestamp <= 1000; timestamp++) {
             tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
         }
@@ -85,20 +85,22 @@ class TailTest {
     /** Rows of up to 4 KB in 4 KB of memory exercise wrap-around, eviction by bytes and by slots, and oversized changes. */
     @Property(seed = "1", tries = 200)
     void answersExactlyOrRefuses(@ForAll long seed) {
-        assertThat(countExactAnswers(new Tail(0, 4096), new Random(seed))).isBetween(20, 199);
+        assertThat(countExactAnswers(SequencerFixture.createTail(4096), new Random(seed)))
+                .isBetween(20, 199);
     }
 
     /** The index has 64 slots, so it wraps around, and reads both before and after the changes that it holds restart it. */
     @Property(seed = "1", tries = 200)
     void answersEveryRecentReadThroughAnIndex(@ForAll long seed) {
-        assertThat(countExactAnswers(new Tail(0, 120 << 10), new Random(seed))).isEqualTo(200);
+        assertThat(countExactAnswers(SequencerFixture.createTail(120 << 10), new Random(seed)))
+                .isEqualTo(200);
     }
 
     /** The ring has 64 buckets, so searches visit several changes. */
     @Property(seed = "1", tries = 300)
     void findsAChangeOfAnyOfSeveralKeys(@ForAll long seed) {
         Random random = new Random(seed);
-        Tail tail = new Tail(0, 64 << 10);
+        Tail tail = SequencerFixture.createTail(64 << 10);
         for (long id = 1; id <= 200; id++) {
             appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, Row.of(id, id)));
         }
@@ -120,7 +122,7 @@ class TailTest {
             secondId += 1_000_003;
         }
         long firstId = idsByHash.get(KeyCodec.encode(secondId).hashCode());
-        Tail tail = new Tail(0, 1 << 20);
+        Tail tail = SequencerFixture.createTail(1 << 20);
         appendChange(tail, 1, new RowChange(KeyCodec.encode(firstId), null, Row.of(firstId, 1L)));
         assertThat(tail.findNewestChange(TABLE.id(), KeyCodec.encode(secondId), 0))
                 .isNull();
@@ -136,7 +138,7 @@ class TailTest {
 
     @Test
     void decodesEachChangeOnceForAllEqualityReads() {
-        Tail tail = new Tail(0, 1 << 20);
+        Tail tail = SequencerFixture.createTail(1 << 20);
         for (long id = 1; id <= 500; id++) {
             Row row = Row.of(id, id, "");
             appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, row));
@@ -147,6 +149,29 @@ class TailTest {
                 .isInstanceOf(WorkBudget.ExhaustedException.class);
     }
 
+    /** Under overload every request is late. If each scanned until its budget ended, the queue would grow without bound. */
+    @Test
+    void lateEqualityReadsCostLittleAndAreAnsweredOnceTheIndexSpansTheirAge() {
+        Tail tail = SequencerFixture.createTail(16 << 20);
+        long chargedSteps = 0;
+        int refusedCount = 0;
+        for (long id = 1; id <= 6_000; id++) {
+            appendChange(tail, id, new RowChange(KeyCodec.encode(id), null, Row.of(id, id)));
+            WorkBudget budget = createScanBudget(500);
+            try {
+                if (id > 2_000) {
+                    assertThat(tail.selectUpdates(createKeyRead(1, id - 1_000), TABLE, id - 1_500, budget))
+                            .containsExactly(new Update(Row.of(id - 1_000, id - 1_000), 1));
+                }
+            } catch (TooLargeException | WorkBudget.ExhaustedException _) {
+                refusedCount++;
+            }
+            chargedSteps += budget.getChargedSteps();
+        }
+        assertThat(refusedCount).isBetween(1, 1_500);
+        assertThat(chargedSteps).isLessThan(4L * 4_000 * FoldBudgets.STEPS_PER_CHANGE);
+    }
+
     private static WorkBudget createScanBudget(int changeCount) {
         return new WorkBudget((long) changeCount * FoldBudgets.STEPS_PER_CHANGE);
     }
@@ -154,7 +179,7 @@ class TailTest {
     /** The ring holds 256 changes, so the shortcuts of the one run reach changes that it has evicted. */
     @Test
     void returnsTheNetChangeOfAHotRowByKeyAndByIndex() {
-        Tail tail = new Tail(0, 64 << 10);
+        Tail tail = SequencerFixture.createTail(64 << 10);
         LongFunction<Row> rowAt = timestamp -> Row.of(1L, 7L, Long.toString(timestamp));
         for (long timestamp = 1; timestamp <= 1100; timestamp++) {
             RowChange change = new RowChange(KeyCodec.encode(1L), rowAt.apply(timestamp - 1), rowAt.apply(timestamp));
@@ -207,7 +232,7 @@ class TailTest {
 
     @Test
     void hotRowYieldsItsNetChangeFromEveryTimestamp() {
-        Tail tail = new Tail(0, 1 << 20);
+        Tail tail = SequencerFixture.createTail(1 << 20);
         int count = 100;
         for (long timestamp = 1; timestamp <= count; timestamp++) {
             appendChange(

@@ -55,7 +55,9 @@ class CommitSimulationTest {
                     SequencerMetrics::mismatches,
                     SequencerMetrics::reservations,
                     SequencerMetrics::deferrals,
-                    SequencerMetrics::chunks);
+                    SequencerMetrics::chunks,
+                    SequencerMetrics::shardedCommits,
+                    SequencerMetrics::shardRollbacks);
             assertThat(paths)
                     .as("every commit path is exercised")
                     .allMatch(path -> metrics.stream()
@@ -120,7 +122,8 @@ class CommitSimulationTest {
     private static SimulatedCluster simulate(
             SimulatedPlatform platform, double shortPageProbability, boolean isInteractive) {
         SplittableRandom random = platform.getRandom();
-        SimulatedCluster cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+        SimulatedCluster cluster =
+                SimulatedCluster.createWithRandomShards(platform, random.nextBoolean() ? 1 << 20 : 8_000);
         cluster.setShortPageProbability(shortPageProbability);
         RequestLimits limits = platform.drawChance(0.3)
                 ? RequestLimits.DEFAULT

@@ -87,7 +87,7 @@ class ContentionSimulationTest {
 
     private void createCluster(long seed, long workerDelayMillis) {
         platform = new SimulatedPlatform(seed);
-        cluster = new SimulatedCluster(platform, 1 << 20);
+        cluster = SimulatedCluster.createWithRandomShards(platform, 1 << 20);
         startClient(RequestLimits.DEFAULT, client -> {
             LedgerModel.SCHEMA.forEach(client::executeDdl);
             commitWrite(

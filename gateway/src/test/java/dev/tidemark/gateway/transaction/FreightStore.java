@@ -2,9 +2,11 @@ package dev.tidemark.gateway.transaction;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -56,6 +58,16 @@ final class FreightStore {
                 }
             }
         }
+    }
+
+    RangeCount countExpiredEvents(int partition) {
+        List<Update> events = expiredEvents.get(partition);
+        return new RangeCount(
+                partition,
+                events.size(),
+                new KeyBounds(
+                        KeyCodec.encode(events.getFirst().row().get(0)),
+                        KeyCodec.encode(events.getLast().row().get(0))));
     }
 
     WorkerProtocol.Rows read(WorkerProtocol.ReadRequest request, Catalog catalog) {

@@ -111,7 +111,7 @@ class LockSimulationTest {
         Simulation(long seed) {
             platform = new SimulatedPlatform(seed);
             random = platform.getRandom();
-            cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+            cluster = SimulatedCluster.createWithRandomShards(platform, random.nextBoolean() ? 1 << 20 : 8_000);
             gateway = new SimulatedGateway(platform, cluster, RequestLimits.DEFAULT, new HashMap<>());
             hasFaults = random.nextBoolean();
         }

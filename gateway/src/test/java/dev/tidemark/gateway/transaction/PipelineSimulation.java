@@ -46,7 +46,7 @@ final class PipelineSimulation {
         this.coordinatorWrapper = coordinatorWrapper;
         platform = new SimulatedPlatform(seed);
         random = platform.getRandom();
-        cluster = new SimulatedCluster(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+        cluster = SimulatedCluster.createWithRandomShards(platform, random.nextBoolean() ? 1 << 20 : 8_000);
         limits = random.nextBoolean()
                 ? RequestLimits.DEFAULT
                 : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));

@@ -48,7 +48,7 @@ import java.util.function.Function;
  */
 final class RequestRecorder implements Transport, LeaderCaller {
     private static final int PARTITION_COUNT = 48;
-    private static final long MAX_TAIL_BYTES = 128 << 20;
+    static final long MAX_TAIL_BYTES = 128 << 20;
     private static final NodeAddress ADDRESS = new NodeAddress("worker", 1);
     private static final TransactionOptions OPTIONS = new TransactionOptions(null, null, 0, (_, _) -> List.of());
 
@@ -75,7 +75,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
             this,
             ReadCaches.create(resources.memory(), Platform.SYSTEM));
     private final ClusterState initialState = createState();
-    private final Sequencer sequencer = createSequencer(SequencerMetrics.register(new SimpleMeterRegistry()));
+    private final Sequencer sequencer = createSequencer(
+            Sequencer.Resources.createSerial(MAX_TAIL_BYTES), SequencerMetrics.register(new SimpleMeterRegistry()));
     private final List<List<byte[]>> requestsByMillisecond = new ArrayList<>();
     private final List<Long> timestampsByMillisecond = new ArrayList<>();
     private final int lagMillis;
@@ -109,8 +110,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
     }
 
     /** Returns a sequencer in the state before the first request. */
-    Sequencer createSequencer(SequencerMetrics metrics) {
-        Sequencer created = new Sequencer(initialState, 0, MAX_TAIL_BYTES, STOPPED_CLOCK, metrics);
+    Sequencer createSequencer(Sequencer.Resources resources, SequencerMetrics metrics) {
+        Sequencer created = new Sequencer(initialState, 0, resources, STOPPED_CLOCK, metrics);
         Objects.requireNonNull(created.pollBatch(), "the first heartbeat");
         return created;
     }
@@ -142,6 +143,10 @@ final class RequestRecorder implements Transport, LeaderCaller {
     @SuppressWarnings("unchecked")
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (request instanceof WorkerProtocol.CountRange count) {
+            return CompletableFuture.completedFuture(
+                    (R) store.countExpiredEvents(count.cursor().partition()).toPage(List.of(), 0));
+        }
         return CompletableFuture.completedFuture((R)
                 (request instanceof WorkerProtocol.ReadRequest read
                         ? store.read(read, initialState.catalog())

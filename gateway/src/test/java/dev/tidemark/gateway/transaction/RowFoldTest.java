@@ -87,7 +87,7 @@ class RowFoldTest {
     private void runSeeds(String suffix) {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             SimulatedPlatform platform = new SimulatedPlatform(seed);
-            SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+            SimulatedCluster cluster = SimulatedCluster.createWithRandomShards(platform, 1 << 20);
             cluster.setCommitListener(request -> request.statements().stream()
                     .map(StatementRequest::selection)
                     .filter(Objects::nonNull)

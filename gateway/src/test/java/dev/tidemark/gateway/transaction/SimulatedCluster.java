@@ -19,6 +19,8 @@ import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.commit.sequencer.Sequencer;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
+import dev.tidemark.commit.sequencer.SequencerOptions;
+import dev.tidemark.commit.sequencer.Submission;
 import dev.tidemark.commit.sequencer.WriteRing;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
@@ -34,12 +36,14 @@ import dev.tidemark.transport.Transport;
 import dev.tidemark.transport.TransportException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,10 +59,12 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private static final long NETWORK_DELAY_NANOS = 300_000;
     private static final long REPLICATION_DELAY_NANOS = 1_500_000;
     private static final int WRITE_RING_CAPACITY = 16;
+    private static final long RUN_DELAY_NANOS = 1_500_000;
     private static final long TICK_NANOS = 2_000_000;
 
     private final SimulatedPlatform platform;
-    private final long maxTailBytes;
+    private final SequencerOptions options;
+    private final List<Submission> queuedSubmissions = new ArrayList<>();
     private final SimulatedStore store = new SimulatedStore(PARTITION_COUNT);
     private final SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
     private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
@@ -85,18 +91,36 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private int laggingReadCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
+        this(platform, new SequencerOptions(maxTailBytes, 1));
+    }
+
+    SimulatedCluster(SimulatedPlatform platform, SequencerOptions options) {
         this.platform = platform;
-        this.maxTailBytes = maxTailBytes;
+        this.options = options;
         Map<Integer, Topology.Node> nodes = new TreeMap<>();
         List.of(1, 2)
                 .forEach(id -> nodes.put(
                         id, new Topology.Node(id, new NodeAddress("worker", id), Set.of(Topology.Role.WORKER))));
         applied = new AppliedState(ClusterState.INITIAL.apply(new ControlRecord.TopologyChanged(
                 new Topology(1, nodes, Collections.nCopies(PARTITION_COUNT, List.of(1, 2))))));
-        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        sequencer = applied.createSequencer(0, new Sequencer.Resources(options, this::runShards), this, metrics);
         sequences = new SimulatedSequences(platform, this::submit, this);
         reservationInvariant = new ReservationInvariant(platform, store);
         tick();
+    }
+
+    /** Returns a cluster whose sequencer, for every third seed, has 2 to 4 shards with short runs that often end early. */
+    static SimulatedCluster createWithRandomShards(SimulatedPlatform platform, long maxTailBytes) {
+        return platform.drawChance(1.0 / 3)
+                ? createSharded(platform, maxTailBytes)
+                : new SimulatedCluster(platform, maxTailBytes);
+    }
+
+    static SimulatedCluster createSharded(SimulatedPlatform platform, long maxTailBytes) {
+        SplittableRandom random = platform.getRandom();
+        int shardCount = random.nextInt(2, 5);
+        long maxRunSteps = random.nextInt(4) == 0 ? 0 : Sequencer.FOLD_SLICE_STEPS;
+        return new SimulatedCluster(platform, new SequencerOptions(maxTailBytes, shardCount, 1, maxRunSteps));
     }
 
     void setFaultProbability(double probability) {
@@ -305,7 +329,33 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
-        CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
+        Submission submission = new Submission(request, new CompletableFuture<>(), options.shardCount());
+        queuedSubmissions.add(submission);
+        if (options.shardCount() == 1) {
+            orderSubmissions();
+        } else if (queuedSubmissions.size() == 1) {
+            platform.schedule(platform.drawDelayNanos(RUN_DELAY_NANOS), this::orderSubmissions);
+        }
+        return submission.getRecipient();
+    }
+
+    private void orderSubmissions() {
+        List<Submission> submissions = new ArrayList<>(queuedSubmissions);
+        queuedSubmissions.clear();
+        sequencer.groupShardable(submissions);
+        submissions.forEach(submission -> observeRequest(submission.getRequest(), submission.getRecipient()));
+        sequencer.submitRequests(submissions);
+        appendBatches();
+    }
+
+    /** An earlier shard runs past the request that a later one declines. */
+    private void runShards(List<? extends Runnable> tasks) {
+        List<Runnable> shuffled = new ArrayList<>(tasks);
+        Collections.shuffle(shuffled, platform.getRandom());
+        shuffled.forEach(Runnable::run);
+    }
+
+    private void observeRequest(SequencerRequest request, CompletableFuture<SequencerResponse> recipient) {
         if (request instanceof CommitRequest commit
                 && commit.reads().head() instanceof QueueHead head
                 && head.refill() != null) {
@@ -318,9 +368,6 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         if (request instanceof SequencerRequest.LeaseRows lease) {
             lease.keysByTableId().values().forEach(leasedKeys::addAll);
         }
-        sequencer.submitRequest(request, recipient);
-        appendBatches();
-        return recipient;
     }
 
     private void tick() {
@@ -372,7 +419,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                 .forEach(recipient -> recipient.completeExceptionally(new TransportException("not the leader", false)));
         writes = new WriteRing(WRITE_RING_CAPACITY);
         applied = AppliedState.decode(applied.encode());
-        sequencer = applied.createSequencer(0, maxTailBytes, this, metrics);
+        sequencer = applied.createSequencer(0, new Sequencer.Resources(options, this::runShards), this, metrics);
         reservationInvariant = new ReservationInvariant(platform, store);
     }
 

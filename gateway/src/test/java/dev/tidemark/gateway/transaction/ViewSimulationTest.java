@@ -75,7 +75,8 @@ class ViewSimulationTest {
 
     private static SimulatedCluster simulate(SimulatedPlatform platform) {
         SplittableRandom random = platform.getRandom();
-        SimulatedCluster cluster = new SimulatedCluster(platform, platform.drawChance(0.7) ? 1 << 20 : 16_000);
+        SimulatedCluster cluster =
+                SimulatedCluster.createWithRandomShards(platform, platform.drawChance(0.7) ? 1 << 20 : 16_000);
         RequestLimits limits = platform.drawChance(0.6)
                 ? RequestLimits.DEFAULT
                 : new RequestLimits(random.nextInt(4, 48), 1 << 20, random.nextInt(16, 256));

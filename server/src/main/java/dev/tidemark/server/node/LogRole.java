@@ -6,6 +6,7 @@ import dev.tidemark.commit.control.ControlledLog;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.sequencer.SequencerOptions;
 import dev.tidemark.commit.sequencer.SequencerService;
 import dev.tidemark.core.disk.Volume;
 import dev.tidemark.log.LogOptions;
@@ -49,7 +50,11 @@ final class LogRole implements ControlledLog, AutoCloseable {
             throws IOException {
         peerRoutes = config.peerRoutes();
         localAddress = config.address();
-        sequencer = new SequencerService(budget.sequencerBytes(), transport, registry);
+        SequencerOptions options = new SequencerOptions(budget.sequencerBytes(), budget.sequencerShardCount());
+        // Tests set this property, because only a heavily loaded and dedicated log replica uses the shards by itself.
+        Integer forcedShardCount = Integer.getInteger("tidemark.forcedShards");
+        sequencer = new SequencerService(
+                forcedShardCount == null ? options : options.withForcedShards(forcedShardCount), transport, registry);
         log = RaftLog.open(
                 new LogOptions(
                                 directory.getLogDirectory(),
