@@ -2,6 +2,7 @@ package dev.tidemark.worker.table;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowReference;
 import dev.tidemark.core.Bytes;
@@ -126,7 +127,12 @@ public final class ReferencedRows implements AutoCloseable {
     private void addIndexedChunk(Iterator<byte[]> primaryKeys, List<Bytes> chunks) {
         AscendingLookUps rows = new AscendingLookUps(rowLayers.openSnapshot(reference.timestamp()));
         // If a damaged index refers to a row that does not exist, the checksum tells whether the chunk is still right.
-        addChunk(Iterators.filter(Iterators.transform(primaryKeys, rows::get), Objects::nonNull), chunks);
+        addChunk(
+                Streams.stream(primaryKeys)
+                        .map(rows::get)
+                        .filter(Objects::nonNull)
+                        .iterator(),
+                chunks);
     }
 
     private void addChunk(Iterator<byte[]> encodedRows, List<Bytes> chunks) {
