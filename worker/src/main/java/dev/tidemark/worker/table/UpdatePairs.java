@@ -4,6 +4,7 @@ import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ValueCodec;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.Run;
@@ -11,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * Finds the updates of a batch that change an index. An UPDATE stages the old and the new row, whose entries cancel in most indexes,
@@ -34,10 +34,9 @@ final class UpdatePairs {
 
     /** Returns a chunk with the updates of {@code rowDeltas}, without the pairs that cancel in {@code index}. */
     static Bytes selectUpdates(StoredTable table, Run rowDeltas, SecondaryIndex index) {
-        BitSet columns = new BitSet();
-        IntStream.range(0, table.getDefinition().columns().size())
-                .filter(index.definition()::dependsOn)
-                .forEach(columns::set);
+        BitSet columns = Expressions.collectColumns(
+                Expressions.combineConjuncts(index.definition().listConditions()));
+        index.definition().columns().forEach(columns::set);
         ByteWriter chunk = new ByteWriter(0);
         Cursor sum = new DeltaLayer(List.of(rowDeltas), table.getKeyspace().getOptions(), 0).openDeltaCursor();
         for (boolean found = sum.seek(new byte[0]); found; found = sum.next()) {
