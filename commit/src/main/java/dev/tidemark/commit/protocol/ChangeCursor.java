@@ -72,6 +72,15 @@ public final class ChangeCursor {
         return (long) tableId << Integer.SIZE | Integer.toUnsignedLong(keyHash);
     }
 
+    /** Returns about the size of the change list {@code changes} with all its rows written out, as a worker stores them. */
+    public static long estimateStoredBytes(Bytes changes) {
+        long byteCount = changes.getLength();
+        for (ChangeCursor cursor = new ChangeCursor(changes); cursor.advance(); ) {
+            byteCount += EncodedChange.hasPatch(cursor.array, cursor.offset) ? cursor.length : 0;
+        }
+        return byteCount;
+    }
+
     /** Moves to the next change, and returns false if there is none. */
     public boolean advance() {
         int headerOffset = offset + length;

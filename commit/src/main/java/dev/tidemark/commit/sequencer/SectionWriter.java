@@ -23,21 +23,38 @@ final class SectionWriter {
 
     private final ChangeMerger merger = new ChangeMerger();
     private final WrittenKeys writtenKeys = new WrittenKeys();
-    private final ByteWriter header = new ByteWriter(32);
-    private final List<ByteWriter> sections = new ArrayList<>();
+    private final List<Section> sections = new ArrayList<>();
 
     /** By partition, the changes of a table whose record has not been started yet. All are 0 between calls. */
     private int[] changeCounts = new int[0];
 
+    /** The records of one partition in the current entry. */
+    private static final class Section {
+        final ByteWriter bytes = new ByteWriter(INITIAL_SECTION_BYTES);
+        long lastTimestamp;
+
+        void startChanges(int tableId, long timestamp, int changeCount) {
+            LogFormat.startChanges(bytes, tableId, timestamp - lastTimestamp, changeCount);
+            lastTimestamp = timestamp;
+        }
+
+        Bytes takeBytes() {
+            Bytes taken = Bytes.wrap(bytes.toByteArray());
+            bytes.reset();
+            lastTimestamp = 0;
+            return taken;
+        }
+    }
+
     void addReference(long stageId, ChunkReference reference) {
         LogFormat.writePartitionRecord(
-                getSection(reference.partition()),
+                getSection(reference.partition()).bytes,
                 new PartitionRecord.ReferencedChunk(stageId, reference.tableId(), reference.rows()));
     }
 
     void addChunk(long stageId, ChunkData chunk) {
         LogFormat.writePartitionRecord(
-                getSection(chunk.partition()), new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
+                getSection(chunk.partition()).bytes, new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
     }
 
     /** Adds the net changes of the statements of one transaction, as one record per table and partition. */
@@ -52,20 +69,18 @@ final class SectionWriter {
     }
 
     void addOutcome(long timestamp, int tableId, RowChange insertion, int partitionCount) {
-        ByteWriter section = getSection(Topology.getPartition(insertion.key(), partitionCount));
-        prepareHeader(tableId, timestamp);
-        LogFormat.startChanges(section, header, 1);
-        EncodedChange.write(section, insertion);
+        Section section = getSection(Topology.getPartition(insertion.key(), partitionCount));
+        section.startChanges(tableId, timestamp, 1);
+        EncodedChange.write(section.bytes, insertion);
     }
 
     /** Returns the sections that have records, and starts those of the next entry. */
     List<LogEntry.Section> takeSections() {
         List<LogEntry.Section> entrySections = new ArrayList<>();
         for (int partition = 0; partition < sections.size(); partition++) {
-            ByteWriter section = sections.get(partition);
-            if (section.getLength() > 0) {
-                entrySections.add(new LogEntry.Section(partition, Bytes.wrap(section.toByteArray())));
-                section.reset();
+            Section section = sections.get(partition);
+            if (section.bytes.getLength() > 0) {
+                entrySections.add(new LogEntry.Section(partition, section.takeBytes()));
             }
         }
         return entrySections;
@@ -78,7 +93,6 @@ final class SectionWriter {
 
     /** Adds the changes of {@code tableId}, and returns the next higher id of a table in {@code changes}, or {@link #NO_TABLE}. */
     private int addTableChanges(long timestamp, int tableId, ChangeCursor changes, int partitionCount) {
-        prepareHeader(tableId, timestamp);
         int nextTableId = NO_TABLE;
         for (changes.rewind(); changes.advance(); ) {
             if (changes.getTableId() == tableId) {
@@ -90,21 +104,16 @@ final class SectionWriter {
         for (changes.rewind(); changes.advance(); ) {
             if (changes.getTableId() == tableId) {
                 int partition = Topology.getPartitionOfHash(changes.getKeyHash(), partitionCount);
-                ByteWriter section = getSection(partition);
+                Section section = getSection(partition);
                 if (changeCounts[partition] > 0) {
-                    LogFormat.startChanges(section, header, changeCounts[partition]);
+                    section.startChanges(tableId, timestamp, changeCounts[partition]);
                     changeCounts[partition] = 0;
                 }
-                changes.copyChange(section);
+                changes.copyChange(section.bytes);
                 writtenKeys.addKey(tableId, changes.getKeyHash());
             }
         }
         return nextTableId;
-    }
-
-    private void prepareHeader(int tableId, long timestamp) {
-        header.reset();
-        LogFormat.writeChangesHeader(header, tableId, timestamp);
     }
 
     private static int findLowestTableId(ChangeCursor changes) {
@@ -115,9 +124,9 @@ final class SectionWriter {
         return tableId;
     }
 
-    private ByteWriter getSection(int partition) {
+    private Section getSection(int partition) {
         while (sections.size() <= partition) {
-            sections.add(new ByteWriter(INITIAL_SECTION_BYTES));
+            sections.add(new Section());
         }
         return sections.get(partition);
     }

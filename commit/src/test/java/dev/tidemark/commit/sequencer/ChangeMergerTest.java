@@ -29,7 +29,6 @@ class ChangeMergerTest {
     private static final int PARTITION_COUNT = 3;
     private static final StatementOutput OUTPUT = new StatementOutput(0, List.of(), false, 0);
 
-    /** The section is read with the derived codec, which the hand-written encoders must therefore match. */
     @Property(seed = "1", tries = 300)
     void entryHoldsOneRecordPerTableAndPartitionWithTheNetChanges(@ForAll long seed) {
         Random random = new Random(seed);
