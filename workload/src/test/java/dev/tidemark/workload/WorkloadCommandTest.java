@@ -150,7 +150,7 @@ class WorkloadCommandTest {
                         "--sessions=2",
                         "--warmup=0",
                         "--duration=1",
-                        "--benchmarks=update_zipf,blind_pipeline,ingest",
+                        "--benchmarks=update_zipf,blind_pipeline,ingest,copy_2000",
                         "--clients=jdbc_literal,pgbench_prepared"))
                 .isZero();
     }

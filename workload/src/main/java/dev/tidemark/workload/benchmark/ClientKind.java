@@ -11,8 +11,8 @@ enum ClientKind {
         return this == PGBENCH_PREPARED || this == PGBENCH_LITERAL;
     }
 
-    /** A pgbench statement can have at most 255 parameters, which is too few for an ingest batch. */
+    /** A pgbench statement can have at most 255 parameters, which is too few for an ingest batch, and cannot be a COPY. */
     boolean supportsBenchmark(Microbenchmark benchmark) {
-        return !usesPgbench() || benchmark != Microbenchmark.INGEST;
+        return !usesPgbench() || benchmark.rowsPerStatement == 1;
     }
 }

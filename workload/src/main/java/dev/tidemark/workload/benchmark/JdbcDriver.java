@@ -23,14 +23,22 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
         LongAdder requestCount = new LongAdder();
         SplittableRandom seeds = new SplittableRandom(trial.seed());
         try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT)) {
+            boolean isConsumer = trial.benchmark().effect == Microbenchmark.Effect.CONSUME;
             List<RetryingClient> clients =
-                    pool.openClients(trial.sessionCount(), trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
+                    pool.openClients(trial.sessionCount(), isConsumer || trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
             TimedRun run = new TimedRun(trial.warmup(), trial.duration());
             for (int index = 0; index < clients.size(); index++) {
                 RetryingClient client = clients.get(index);
                 SplittableRandom random = seeds.split();
                 RequestGenerator generator = new RequestGenerator(trial, index, random);
+                OffsetConsumer consumer = new OffsetConsumer(trial, index, violations);
                 run.startSession(ArrivalSchedule.CLOSED_LOOP, random, latencies, () -> {
+                    if (isConsumer) {
+                        return () -> {
+                            consumer.commitBatch(client);
+                            requestCount.increment();
+                        };
+                    }
                     Sql request = generator.createRequest();
                     return () -> {
                         sendRequest(client, request, generator.getLastValue());

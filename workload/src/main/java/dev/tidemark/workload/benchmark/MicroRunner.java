@@ -71,8 +71,14 @@ record MicroRunner(Database database, MicroOptions options, Violations violation
     TrialResult runTrial(Trial trial) throws SQLException, IOException {
         Microbenchmark benchmark = trial.benchmark();
         try (RetryingClient client = database.openBulkClient()) {
-            if (benchmark.effect == Microbenchmark.Effect.INSERT) {
+            if (benchmark.insertsEvents()) {
                 replaceEventsTable(client, benchmark == Microbenchmark.INGEST);
+            }
+            if (benchmark.effect == Microbenchmark.Effect.CONSUME) {
+                client.executeAll(List.of(
+                        "DROP TABLE IF EXISTS micro_events_offsets",
+                        "CREATE TABLE micro_events_offsets (consumer int PRIMARY KEY, next_offset bigint NOT NULL)",
+                        "INSERT INTO micro_events_offsets SELECT n - 1, 0 FROM generate_series(1, " + trial.sessionCount() + ") AS n"));
             }
             long totalBefore = readTotal(client, benchmark);
             Trial.Measurement measurement = trial.client().usesPgbench()
@@ -113,7 +119,7 @@ record MicroRunner(Database database, MicroOptions options, Violations violation
 
     private long readTotal(RetryingClient client, Microbenchmark benchmark) throws SQLException {
         return client.read(Sql.of(
-                        benchmark.effect == Microbenchmark.Effect.INSERT
+                        benchmark.insertsEvents()
                                 ? "SELECT count(*) FROM micro_events"
                                 : "SELECT sum(total) FROM " + options.counterTable))
                 .getLong(0);

@@ -13,6 +13,10 @@ enum Microbenchmark {
     /** 50 transactions on Tidemark, but one on PostgreSQL. */
     SPLIT_PIPELINE("Default-mode pipelines of 50 UPDATEs", Effect.INCREMENT, 50, 1, Parameter.UNIFORM_KEY),
     INGEST("Ingest with a maintained aggregate", Effect.INSERT, 1, 1000, Parameter.SEQUENCE, Parameter.DEPOT),
+    /** A COPY and an UPDATE of the session's offset, in one transaction. The keys of the sessions are interleaved. */
+    COPY_2000("COPY of 2,000 rows with its offset", Effect.CONSUME, 1, 2_000),
+    COPY_10000("COPY of 10,000 rows with its offset", Effect.CONSUME, 1, 10_000),
+    COPY_50000("COPY of 50,000 rows with its offset", Effect.CONSUME, 1, 50_000),
     POINT_READ("Point reads", Effect.NONE, 1, 1, Parameter.UNIFORM_KEY);
 
     final String title;
@@ -27,6 +31,7 @@ enum Microbenchmark {
     enum Effect {
         INCREMENT,
         INSERT,
+        CONSUME,
         NONE
     }
 
@@ -42,8 +47,13 @@ enum Microbenchmark {
         return switch (effect) {
             case INCREMENT -> "UPDATE " + counterTable + " SET total = total + 1 WHERE id = ?";
             case INSERT -> "INSERT INTO micro_events VALUES " + Sql.repeatRow("(?, ?, 'scanned')", rowsPerStatement);
+            case CONSUME -> "UPDATE micro_events_offsets SET next_offset = ? WHERE consumer = ? AND next_offset = ?";
             case NONE -> "SELECT total, label FROM " + counterTable + " WHERE id = ?";
         };
+    }
+
+    boolean insertsEvents() {
+        return effect == Effect.INSERT || effect == Effect.CONSUME;
     }
 
     /** Throughput counts rows for ingest, and requests otherwise. */
