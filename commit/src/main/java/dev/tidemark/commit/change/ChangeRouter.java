@@ -35,6 +35,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private long retractedBytes;
 
     private SizeBudget requestBudget;
+    private SizeBudget copyBudget;
     private @Nullable SpilledWrites spilledWrites;
     private boolean exposesSpilledWrites;
     private boolean prefetching;
@@ -50,6 +51,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         this.mustStaySmall = mustStaySmall;
         memory = host.getDataflowLimits().memory().createChild();
         requestBudget = host.getLimits().createBudget();
+        copyBudget = host.getLimits().createCopyBudget();
     }
 
     boolean isStaged() {
@@ -109,11 +111,12 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     /** Counts again after statements were reset or removed. */
     void recountUpdates() {
         requestBudget = host.getLimits().createBudget();
+        copyBudget = host.getLimits().createCopyBudget();
         memory.addBytes(-memory.getUsedBytes());
-        forEachUpdate(statements, update -> {
-            requestBudget.add(update.row());
+        statements.forEach(statement -> statement.getUpdates().forEach(update -> {
+            selectBudget(statement, update.row()).add(update.row());
             memory.addBytes(estimateBytes(update));
-        });
+        }));
     }
 
     /** Frees the updates that corrections have cancelled, where those are many. Returns whether any list of updates was replaced. */
@@ -192,7 +195,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             memory.addBytes(estimateBytes(update));
         }
         if (!staged) {
-            countRow(update.row());
+            countRow(selectBudget(statement, update.row()), update.row());
             memory.awaitCapacity();
             return;
         }
@@ -237,7 +240,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     @Override
     public void countResultRow(Row row) {
         if (!staged) {
-            countRow(row);
+            countRow(requestBudget, row);
         }
         memory.awaitCapacity();
     }
@@ -247,8 +250,15 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         return UPDATE_BYTES + update.key().getLength() + update.row().estimateHeapBytes();
     }
 
-    private void countRow(Row row) {
-        requestBudget.add(row);
+    /** A stage can free the rows of a COPY, so those get no further budget while memory is short. */
+    private SizeBudget selectBudget(LiveStatement statement, Row row) {
+        return statement.isCopy() && copyBudget.hasCapacityFor(1, row.getEncoded().length) && !memory.isUnderPressure()
+                ? copyBudget
+                : requestBudget;
+    }
+
+    private void countRow(SizeBudget budget, Row row) {
+        budget.add(row);
         if (requestBudget.isExceeded()) {
             startStaging();
         }

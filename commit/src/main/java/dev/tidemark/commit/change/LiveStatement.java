@@ -137,6 +137,10 @@ public final class LiveStatement implements AutoCloseable {
         return plan != null && plan.readsTables();
     }
 
+    boolean isCopy() {
+        return inputs.hasInput() && !readsTables();
+    }
+
     boolean isPointAccess() {
         return plan == null || plan.isPointAccess();
     }

@@ -11,6 +11,14 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
     /** Keeps the sequencer's time per request, and the replication time of an entry, to a few milliseconds. */
     public static final RequestLimits DEFAULT = new RequestLimits(8192, 1 << 20, 256 << 10);
 
+    /**
+     * Returns what the rows of COPY may take before they count against {@link #createBudget}. The sequencer checks their keys by
+     * hash, whereas concurrent stages with interleaved keys would make each other catch up.
+     */
+    SizeBudget createCopyBudget() {
+        return new SizeBudget(3L * maxRowCount, 3L * maxBytes);
+    }
+
     /** Returns the size of the retractions of one page from which they are staged by reference. */
     int getMinReferencedBytes() {
         return chunkBytes / 32;

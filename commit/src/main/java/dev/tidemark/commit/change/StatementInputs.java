@@ -43,6 +43,10 @@ final class StatementInputs {
         return context;
     }
 
+    boolean hasInput() {
+        return inputOpener != null;
+    }
+
     List<DrawnValue> copySequenceValues() {
         return List.copyOf(sequenceValues);
     }

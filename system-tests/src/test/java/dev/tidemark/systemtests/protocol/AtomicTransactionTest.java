@@ -19,6 +19,7 @@ class AtomicTransactionTest extends ProtocolFixture {
     private static final String ABORTED = "E(40001) Z(I)";
     /** More rows than a commit request holds. */
     private static final int LARGE_ROW_COUNT = 20_000;
+    private static final int STAGED_COPY_ROW_COUNT = 40_000;
 
     private static final String LARGE_INSERT =
             "INSERT INTO t SELECT n, 0 FROM generate_series(100, " + (99 + LARGE_ROW_COUNT) + ") AS n";
@@ -215,7 +216,7 @@ class AtomicTransactionTest extends ProtocolFixture {
 
     @Test
     void mixesCopySavepointsAndLargeStatements() {
-        String data = IntStream.range(100, 100 + LARGE_ROW_COUNT)
+        String data = IntStream.range(100, 100 + STAGED_COPY_ROW_COUNT)
                 .mapToObj(id -> id + "\t1\n")
                 .collect(Collectors.joining());
         client.runQuery("BEGIN;" + INCREMENT);
@@ -223,9 +224,9 @@ class AtomicTransactionTest extends ProtocolFixture {
                         .addCopyData(data)
                         .addMessage('c')
                         .readUntilReady())
-                .isEqualTo("G C(COPY " + LARGE_ROW_COUNT + ") Z(T)");
+                .isEqualTo("G C(COPY " + STAGED_COPY_ROW_COUNT + ") Z(T)");
         client.runQuery("SAVEPOINT s; UPDATE t SET v = v * 3 WHERE id > 0");
-        assertThat(client.queryRow("SELECT sum(v) FROM t WHERE id > 0")).isEqualTo("" + 3 * LARGE_ROW_COUNT);
+        assertThat(client.queryRow("SELECT sum(v) FROM t WHERE id > 0")).isEqualTo("" + 3 * STAGED_COPY_ROW_COUNT);
         for (String duplicate : new String[] {formatInsert(0), formatInsert(100), LARGE_INSERT}) {
             assertThat(client.runQuery("ROLLBACK TO s;" + duplicate)).endsWith("E(23505) Z(E)");
         }
