@@ -1,6 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
-import static dev.tidemark.commit.sequencer.AppendWindow.MAX_BYTES;
+import static dev.tidemark.commit.sequencer.AppendWindow.MIN_WINDOW_BYTES;
 import static dev.tidemark.commit.sequencer.AppendWindow.MAX_ENTRY_COUNT;
 import static dev.tidemark.commit.sequencer.AppendWindow.MIN_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +11,37 @@ class AppendWindowTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final AppendWindow window = new AppendWindow();
+    private long nowNanos;
 
     @Test
-    void allowsTwoEntriesOnOneHost() {
+    void allowsTwoEntriesOnOneHostWhileCommitsAreSlow() {
+        runEntries(100, 2 * AppendWindow.MAX_LOCAL_LATENCY_NANOS);
         assertThat(fillWindow(100)).isEqualTo(2);
         window.recordCompletion(100, 0);
         assertThat(fillWindow(100)).isOne();
+    }
+
+    @Test
+    void allowsMoreEntriesOnOneHostWhileCommitsAreFast() {
+        runEntries(100, AppendWindow.MAX_LOCAL_LATENCY_NANOS / 2);
+        assertThat(fillWindow(100)).isEqualTo(AppendWindow.MAX_LOCAL_ENTRY_COUNT);
+    }
+
+    @Test
+    void growsWithTheRateUnlessTheLatencyGrowsToo() {
+        window.setSpansHosts(true);
+        long entryBytes = MIN_WINDOW_BYTES / 2;
+        int inFlightCount = fillWindow(entryBytes);
+        for (int index = 0; index < 200; index++) {
+            window.recordCompletion(entryBytes, 10_000_000);
+            inFlightCount += fillWindow(entryBytes) - 1;
+        }
+        assertThat(inFlightCount).isEqualTo(MAX_ENTRY_COUNT);
+        for (int index = 0; index < 100; index++) {
+            window.recordCompletion(entryBytes, 20_000_000L * inFlightCount);
+            inFlightCount += fillWindow(entryBytes) - 1;
+        }
+        assertThat(inFlightCount).isEqualTo(2);
     }
 
     @Test
@@ -28,7 +53,7 @@ class AppendWindowTest {
     @Test
     void boundsLargeEntriesBetweenHostsByBytes() {
         window.setSpansHosts(true);
-        assertThat(fillWindow(MAX_BYTES / 4)).isEqualTo(4);
+        assertThat(fillWindow(MIN_WINDOW_BYTES / 4)).isEqualTo(4);
     }
 
     @Test
@@ -37,18 +62,25 @@ class AppendWindowTest {
         window.recordAppend(100, 0);
         window.recordAppend(100, 0);
         assertThat(window.getDelayNanos(0)).isEqualTo(MIN_INTERVAL_NANOS);
-        for (int index = 0; index < 200; index++) {
-            window.recordAppend(100, 0);
-            window.recordCompletion(100, 10_000_000);
-        }
+        runEntries(100, 10_000_000);
         assertThat(window.getDelayNanos(0)).isBetween(1_990_000L, 2_000_000L);
         assertThat(window.getDelayNanos(2_000_000)).isZero();
     }
 
+    private void runEntries(long entryBytes, long latencyNanos) {
+        for (int index = 0; index < 200; index++) {
+            window.recordAppend(entryBytes, 0);
+            window.recordCompletion(entryBytes, latencyNanos);
+        }
+    }
+
     private int fillWindow(long entryBytes) {
         int count = 0;
-        while (window.getDelayNanos(count * SECOND_NANOS) == 0) {
-            window.recordAppend(entryBytes, count++ * SECOND_NANOS);
+        nowNanos += 100 * SECOND_NANOS;
+        while (window.getDelayNanos(nowNanos) == 0) {
+            window.recordAppend(entryBytes, nowNanos);
+            nowNanos += SECOND_NANOS;
+            count++;
         }
         return count;
     }
