@@ -28,9 +28,14 @@ public final class SnapshotDelay {
         lastStagedTimestamp = timestamp;
     }
 
-    /** Returns {@code latest} or an earlier view with its catalog. {@code sessionTimestamp} is the session's last commit. */
+    /**
+     * Returns {@code latest} or an earlier view with its catalog.
+     *
+     * @param sessionTimestamp the session's last commit
+     * @param isPointAccess whether the write reads only by primary key, so that the sequencer can fold that commit in
+     */
     public ClusterSnapshot chooseSnapshot(
-            ClusterSnapshot latest, long sessionTimestamp, long slowReadNanos, long nowNanos) {
+            ClusterSnapshot latest, long sessionTimestamp, boolean isPointAccess, long slowReadNanos, long nowNanos) {
         long periodNanos = Math.clamp(slowReadNanos, MIN_PERIOD_NANOS, MAX_PERIOD_NANOS);
         long catalogVersion = latest.catalog().version();
         Period current = period;
@@ -44,7 +49,7 @@ public final class SnapshotDelay {
             current = new Period(catalogVersion, current.candidateTimestamp(), latest.timestamp(), nowNanos);
             period = current;
         }
-        boolean followsSession = periodNanos <= LAGGING_PERIOD_NANOS || sessionTimestamp == lastStagedTimestamp;
+        boolean followsSession = (periodNanos <= LAGGING_PERIOD_NANOS && !isPointAccess) || sessionTimestamp == lastStagedTimestamp;
         long timestamp = Math.max(followsSession ? sessionTimestamp : 0, current.delayedTimestamp());
         return latest.withTimestamp(Math.min(latest.timestamp(), timestamp));
     }

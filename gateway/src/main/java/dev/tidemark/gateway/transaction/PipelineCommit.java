@@ -83,7 +83,7 @@ final class PipelineCommit {
         int unitEnd = findUnitEnd();
         int endIndex = atSnapshot != null ? unitEnd : findRoundEnd(unitEnd);
         ClusterSnapshot clusterSnapshot =
-                state.getServices().getDelayedSnapshot(state.getOptions().lastCommitTimestamp());
+                state.getServices().getDelayedSnapshot(state.getOptions().lastCommitTimestamp(), atSnapshot == null && isSinglePointAccess());
         OverlapCheck.OverlapException overlap = null;
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
@@ -184,6 +184,19 @@ final class PipelineCommit {
                 return CommitReport.createFailed(e.getError(), Results.takeSucceeded(liveTransaction));
             }
             throw e;
+        }
+    }
+
+    /** Returns whether all there is to commit is one statement that reads only by primary key. A pipeline amortizes its wait. */
+    private boolean isSinglePointAccess() {
+        List<Statement> statements = transactions.getFirst().statements();
+        try {
+            return transactions.size() == 1
+                    && statements.size() == 1
+                    && statements.getFirst().planner().apply(state.getLatestSnapshot().catalog()).isPointAccess();
+        } catch (SqlException _) {
+            // The evaluation reports the error.
+            return false;
         }
     }
 

@@ -47,10 +47,11 @@ public record TransactionServices(
     }
 
     /** Returns the snapshot at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */
-    ClusterSnapshot getDelayedSnapshot(long sessionTimestamp) {
+    ClusterSnapshot getDelayedSnapshot(long sessionTimestamp, boolean isPointAccess) {
         return snapshotDelay.chooseSnapshot(
                 cluster.snapshots().getSnapshot(),
                 sessionTimestamp,
+                isPointAccess,
                 workers.chooser().getSlowLatencyNanos(),
                 cluster.platform().getNanos());
     }

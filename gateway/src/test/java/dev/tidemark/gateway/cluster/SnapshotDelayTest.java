@@ -45,6 +45,15 @@ class SnapshotDelayTest {
         assertThat(chooseTimestamp(commitTimestamp, 20_000)).isEqualTo(commitTimestamp);
     }
 
+    @Test
+    void pointAccessPrecedesTheSessionsCommitUnlessThatWasStaged() {
+        runLoad(0);
+        long commitTimestamp = nowMicros;
+        assertThat(chooseTimestamp(commitTimestamp, true, 0)).isLessThan(commitTimestamp);
+        window.recordStagedCommit(commitTimestamp);
+        assertThat(chooseTimestamp(commitTimestamp, true, 0)).isEqualTo(commitTimestamp);
+    }
+
     private void runLoad(long slowReadMicros) {
         for (int count = 0; count < 2000; count++) {
             chooseTimestamp(0, slowReadMicros);
@@ -52,10 +61,14 @@ class SnapshotDelayTest {
     }
 
     private long chooseTimestamp(long sessionTimestamp, long slowReadMicros) {
+        return chooseTimestamp(sessionTimestamp, false, slowReadMicros);
+    }
+
+    private long chooseTimestamp(long sessionTimestamp, boolean isPointAccess, long slowReadMicros) {
         nowMicros += STEP_MICROS;
         ClusterSnapshot latest =
                 new ClusterSnapshot(nowMicros, Catalog.INITIAL, Topology.UNINITIALIZED, OutcomeHorizon.INITIAL);
-        return window.chooseSnapshot(latest, sessionTimestamp, slowReadMicros * 1000, nowMicros * 1000)
+        return window.chooseSnapshot(latest, sessionTimestamp, isPointAccess, slowReadMicros * 1000, nowMicros * 1000)
                 .timestamp();
     }
 }
