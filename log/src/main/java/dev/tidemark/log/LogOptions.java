@@ -65,6 +65,11 @@ public record LogOptions(
                 Math.max(DEFAULT_MEMORY_BYTES, memoryBytes) / 2);
     }
 
+    /** Returns the limit of the feed's cache: a quarter of the log's memory. */
+    public long getMaxCacheBytes() {
+        return maxUnwrittenBytes / 2;
+    }
+
     /** Returns these options with segments that are small enough for a disk of {@code diskBytes}, which also holds several spare ones. */
     public LogOptions fitToDisk(long diskBytes) {
         return new LogOptions(

@@ -28,7 +28,7 @@ final class AcceptedEntries {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     private final SegmentLog log;
-    private final EntryCache cache = new EntryCache();
+    private final EntryCache cache;
     /** For each run of consecutive indexes, the term of its entries or {@link #NOT_ACCEPTED}. */
     private final ConcurrentNavigableMap<Long, Long> termsByFirstIndex = new ConcurrentSkipListMap<>();
     /** A sparse index, for cursors that know only their timestamp. */
@@ -50,7 +50,8 @@ final class AcceptedEntries {
         record WouldBlock() implements Read {}
     }
 
-    AcceptedEntries(SegmentLog log, long snapshotIndex, long snapshotTimestamp) {
+    AcceptedEntries(SegmentLog log, long maxCacheBytes, long snapshotIndex, long snapshotTimestamp) {
+        cache = new EntryCache(maxCacheBytes);
         this.log = log;
         nextIndex = snapshotIndex + 1;
         lastTimestamp = snapshotTimestamp;
@@ -70,7 +71,7 @@ final class AcceptedEntries {
             termsByFirstIndex.put(entry.index(), entry.term());
             lastTerm = entry.term();
         }
-        cache.addEntry(entry);
+        cache.addEntry(entry, System.nanoTime());
         nextIndex = entry.index() + 1;
         lastTimestamp = entryTimestamp;
         bytesSinceSample += getWeight(entry);

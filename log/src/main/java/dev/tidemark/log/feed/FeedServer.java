@@ -42,6 +42,7 @@ public final class FeedServer implements AutoCloseable {
     private static final Duration UNSENT_TIMEOUT = Duration.ofSeconds(1);
 
     private final SegmentLog log;
+    private final long maxCacheBytes;
     private final NodeAddress localAddress;
     private final Supplier<@Nullable NodeAddress> leader;
     private final ResponseBudget<FeedResponse> responseBudget =
@@ -59,11 +60,12 @@ public final class FeedServer implements AutoCloseable {
 
     private record Poll(FeedRequest request, long startNanos, CompletableFuture<FeedResponse> response) {}
 
-    public FeedServer(Transport transport, SegmentLog log, Supplier<@Nullable NodeAddress> leader) {
+    public FeedServer(Transport transport, SegmentLog log, long maxCacheBytes, Supplier<@Nullable NodeAddress> leader) {
+        this.maxCacheBytes = maxCacheBytes;
         this.log = log;
         this.localAddress = transport.getLocalAddress();
         this.leader = leader;
-        acceptedEntries = new AcceptedEntries(log, 0, 0);
+        acceptedEntries = new AcceptedEntries(log, maxCacheBytes, 0, 0);
         transport.register(FeedRequest.ENDPOINT, this::handleRequest, responseBudget);
         transport.register(FeedRequest.PING, CompletableFuture::completedFuture);
     }
@@ -85,7 +87,7 @@ public final class FeedServer implements AutoCloseable {
 
     /** Continues after {@code snapshot}. Only the state machine thread may call this. */
     public void restoreSnapshot(LogSnapshot snapshot) {
-        acceptedEntries = new AcceptedEntries(log, snapshot.lastEntry().index(), snapshot.lastTimestamp());
+        acceptedEntries = new AcceptedEntries(log, maxCacheBytes, snapshot.lastEntry().index(), snapshot.lastTimestamp());
         releasePolls();
     }
 

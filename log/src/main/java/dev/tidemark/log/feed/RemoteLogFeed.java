@@ -1,5 +1,6 @@
 package dev.tidemark.log.feed;
 
+import java.util.function.Predicate;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
@@ -14,17 +15,25 @@ public final class RemoteLogFeed implements LogFeed {
     private final Transport transport;
     private final Supplier<List<NodeAddress>> replicas;
     private final int followerRotation;
+    private final Predicate<NodeAddress> sharesZone;
 
     /**
      * Creates a feed.
      *
      * @param replicas returns the current log replicas, in the same order on every node, and must not block
      * @param followerRotation nodes with consecutive values prefer different followers
+     * @param sharesZone tells whether a replica is in this node's zone, and must not block
      */
-    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation) {
+    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation, Predicate<NodeAddress> sharesZone) {
+        this.sharesZone = sharesZone;
         this.followerRotation = followerRotation;
         this.transport = transport;
         this.replicas = replicas;
+    }
+
+    /** Creates a feed that ignores zones. */
+    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation) {
+        this(transport, replicas, followerRotation, _ -> false);
     }
 
     @Override
@@ -34,7 +43,7 @@ public final class RemoteLogFeed implements LogFeed {
         RemoteCursor cursor = new RemoteCursor(
                 transport,
                 replicas,
-                new SourceSelector(transport.getLocalAddress(), followerRotation),
+                new SourceSelector(transport.getLocalAddress(), followerRotation, sharesZone),
                 new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
         cursor.runTick();
         return cursor;

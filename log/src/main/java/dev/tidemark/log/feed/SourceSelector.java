@@ -1,5 +1,6 @@
 package dev.tidemark.log.feed;
 
+import java.util.function.Predicate;
 import dev.tidemark.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replica that one cursor polls. The leader's network limits a cluster, so a leader on another host is the
- * last choice. A replica that failed is avoided until it has answered a probe in time. Not thread-safe.
+ * last choice, and followers are preferred on the same host and then in the same zone. A replica that failed is avoided until it has answered a probe in time. Not thread-safe.
  */
 final class SourceSelector {
     static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -20,10 +21,12 @@ final class SourceSelector {
 
     private final NodeAddress localAddress;
     private final int followerRotation;
+    private final Predicate<NodeAddress> sharesZone;
     private final Map<NodeAddress, Long> avoidanceStartNanos = new HashMap<>();
 
     /** Consecutive values of {@code followerRotation} prefer different followers. */
-    SourceSelector(NodeAddress localAddress, int followerRotation) {
+    SourceSelector(NodeAddress localAddress, int followerRotation, Predicate<NodeAddress> sharesZone) {
+        this.sharesZone = sharesZone;
         this.localAddress = localAddress;
         this.followerRotation = followerRotation;
     }
@@ -39,7 +42,7 @@ final class SourceSelector {
         List<NodeAddress> candidates = new ArrayList<>(replicas);
         boolean isLeaderListed = candidates.remove(leader);
         Collections.rotate(candidates, followerRotation);
-        candidates.sort(Comparator.comparing(follower -> !follower.sharesHost(localAddress)));
+        candidates.sort(Comparator.comparing((NodeAddress follower) -> !follower.sharesHost(localAddress)).thenComparing(follower -> !sharesZone.test(follower)));
         if (isLeaderListed) {
             candidates.add(leader);
         }

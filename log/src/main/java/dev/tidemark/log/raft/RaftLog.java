@@ -105,7 +105,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                         options.seeds(),
                         rejoinDriver.getExecutor(),
                         System::nanoTime),
-                new FeedServer(transport, store.getLog(), this::findLeader),
+                new FeedServer(transport, store.getLog(), options.getMaxCacheBytes(), this::findLeader),
                 new LeaderMonitor(transport),
                 new TruncationLimit());
         clusterId = parts.gate().getAdmission().thenApply(this::startReplica);

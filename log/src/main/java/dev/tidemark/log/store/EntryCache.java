@@ -4,26 +4,41 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The most recently added entries, bounded by bytes. One thread at a time modifies it, and any thread may read. */
+/**
+ * The most recently added entries: those of {@link #BASE_BYTES}, and within a larger limit all of the last second. One thread at a
+ * time modifies it, and any thread may read.
+ */
 public final class EntryCache {
-    private static final long CAPACITY_BYTES = 32L << 20;
+    static final long BASE_BYTES = 32L << 20;
+    static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     private final Map<Long, StoredEntry> entriesByIndex = new ConcurrentHashMap<>();
-    private final Deque<StoredEntry> evictionOrder = new ArrayDeque<>();
+    private final Deque<CachedEntry> evictionOrder = new ArrayDeque<>();
+    private final long maxBytes;
     private long sizeBytes;
 
+    private record CachedEntry(StoredEntry entry, long addedNanos) {}
+
+    public EntryCache(long maxBytes) {
+        this.maxBytes = Math.max(BASE_BYTES, maxBytes);
+    }
+
     /** Adds {@code entry}, which stays until the next call even if it exceeds the capacity by itself. */
-    public void addEntry(StoredEntry entry) {
+    public void addEntry(StoredEntry entry, long nowNanos) {
         sizeBytes += getWeight(entry);
-        while (sizeBytes > CAPACITY_BYTES && !evictionOrder.isEmpty()) {
-            StoredEntry evicted = evictionOrder.removeFirst();
+        while (sizeBytes > BASE_BYTES
+                && !evictionOrder.isEmpty()
+                && (sizeBytes > maxBytes || nowNanos - evictionOrder.getFirst().addedNanos() > RETENTION_NANOS)) {
+            StoredEntry evicted = evictionOrder.removeFirst().entry();
             entriesByIndex.remove(evicted.index());
             sizeBytes -= getWeight(evicted);
         }
-        evictionOrder.addLast(entry);
+        evictionOrder.addLast(new CachedEntry(entry, nowNanos));
         entriesByIndex.put(entry.index(), entry);
     }
 

@@ -23,7 +23,7 @@ public final class SegmentLog implements Closeable {
     private final SpareFiles spareFiles;
     private final ConcurrentNavigableMap<Long, Segment> segmentsByFirstIndex = new ConcurrentSkipListMap<>();
     private final ConcurrentNavigableMap<Long, StoredEntry> membershipsByIndex = new ConcurrentSkipListMap<>();
-    private final EntryCache cache = new EntryCache();
+    private final EntryCache cache = new EntryCache(EntryCache.BASE_BYTES);
     private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(FileIo.TRANSFER_BYTES);
     private volatile long firstIndex;
     /** Has a term of 0 while the log is empty. */
@@ -174,7 +174,7 @@ public final class SegmentLog implements Closeable {
     }
 
     private void publishEntry(StoredEntry entry) {
-        cache.addEntry(entry);
+        cache.addEntry(entry, System.nanoTime());
         if (entry.isMembership()) {
             membershipsByIndex.put(entry.index(), entry);
         }

@@ -16,21 +16,29 @@ class SourceSelectorTest {
 
     @Test
     void dividesRemoteCursorsEvenlyAmongTheFollowers() {
-        assertThat(IntStream.range(4, 8).mapToObj(nodeId -> selectSource(new SourceSelector(WORKER, nodeId))))
+        assertThat(IntStream.range(4, 8).mapToObj(nodeId -> selectSource(new SourceSelector(WORKER, nodeId, _ -> false))))
                 .containsExactlyInAnyOrder(FIRST, FIRST, SECOND, SECOND);
     }
 
     @Test
     void prefersAReplicaOnTheSameHost() {
         for (NodeAddress replica : REPLICAS) {
-            assertThat(selectSource(new SourceSelector(new NodeAddress(replica.host(), 2), 0)))
+            assertThat(selectSource(new SourceSelector(new NodeAddress(replica.host(), 2), 0, _ -> true)))
                     .isEqualTo(replica);
         }
     }
 
     @Test
+    void prefersAFollowerButNotTheLeaderInTheSameZone() {
+        for (int nodeId = 0; nodeId < 2; nodeId++) {
+            assertThat(selectSource(new SourceSelector(WORKER, nodeId, SECOND::equals))).isEqualTo(SECOND);
+            assertThat(selectSource(new SourceSelector(WORKER, nodeId, LEADER::equals))).isNotEqualTo(LEADER);
+        }
+    }
+
+    @Test
     void usesTheLeaderUntilAFollowerIsRestored() {
-        SourceSelector selector = new SourceSelector(WORKER, 0);
+        SourceSelector selector = new SourceSelector(WORKER, 0, _ -> false);
         selector.avoidReplica(FIRST, 0);
         assertThat(selectSource(selector)).isEqualTo(SECOND);
         selector.avoidReplica(SECOND, 0);
@@ -45,7 +53,7 @@ class SourceSelectorTest {
 
     @Test
     void restoresAFollowerOnlyIfItDeliversSoonAfterItWasAvoided() {
-        SourceSelector selector = new SourceSelector(WORKER, 0);
+        SourceSelector selector = new SourceSelector(WORKER, 0, _ -> false);
         selector.avoidReplica(FIRST, 0);
         selector.recordLateDelivery(FIRST, SourceSelector.MAX_LATENESS_NANOS);
         assertThat(selectSource(selector)).isEqualTo(SECOND);

@@ -41,6 +41,7 @@ final class ControllerLink {
     private volatile @Nullable String acceptedLogId;
     private volatile Topology topology = Topology.UNINITIALIZED;
     private volatile List<NodeAddress> logReplicas;
+    private volatile Set<NodeAddress> zoneLogReplicas = Set.of();
     private volatile boolean isAccepted;
     private volatile boolean available;
     private volatile FaultTolerance tolerance = FaultTolerance.NONE;
@@ -72,6 +73,10 @@ final class ControllerLink {
 
     List<NodeAddress> getLogReplicas() {
         return logReplicas;
+    }
+
+    boolean isLogReplicaInOwnZone(NodeAddress replica) {
+        return zoneLogReplicas.contains(replica);
     }
 
     /** Returns whether a topology has listed this node. Until then, its id may still go to another node. */
@@ -200,6 +205,9 @@ final class ControllerLink {
         next.nodes().values().forEach(node -> addresses.remove(node.address()));
         next.listNodes(Role.LOG).forEach(node -> addresses.add(node.address()));
         logReplicas = List.copyOf(addresses);
+        String ownZone = next.getZoneOfAddress(transport.getLocalAddress());
+        addresses.removeIf(address -> !next.getZoneOfAddress(address).equals(ownZone));
+        zoneLogReplicas = Set.copyOf(addresses);
         topology = next;
     }
 }

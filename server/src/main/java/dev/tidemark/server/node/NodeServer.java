@@ -136,7 +136,7 @@ final class NodeServer implements AutoCloseable {
         return Worker.open(
                 options,
                 transport,
-                new RemoteLogFeed(transport, controller::getLogReplicas, config.id()),
+                new RemoteLogFeed(transport, controller::getLogReplicas, config.id(), controller::isLogReplicaInOwnZone),
                 registry,
                 directory.isWorkerDirectoryVerified());
     }
