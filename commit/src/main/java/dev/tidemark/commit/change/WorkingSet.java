@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -220,12 +221,13 @@ public final class WorkingSet {
         groups.clear();
     }
 
+    /** The keys of the reads are views, which are valid until this set changes. */
     public List<CarriedRead> toReads() {
         List<CarriedRead> reads = new ArrayList<>(groups.size());
         for (Group group : groups.values()) {
             List<Update> rows = new ArrayList<>();
             group.rowsByKey.values().forEach(rows::addAll);
-            reads.add(new CarriedRead(group.createSpec(), rows));
+            reads.add(new CarriedRead(group.createSpec(Collections.unmodifiableSet(group.rowsByKey.keySet())), rows));
         }
         return reads;
     }

@@ -68,8 +68,9 @@ public final class EncodedChange {
         byte[] firstRow = oldRow != null ? oldRow : newRow;
         int keySource = firstRow == null ? EXPLICIT_KEY : findKeySource(writer, change.key(), firstRow);
         int flagsOffset = writer.getLength();
-        writer.writeByte(
-                keySource << KEY_SOURCE_SHIFT | (oldRow == null ? 0 : OLD_ROW_BIT) | (newRow == null ? 0 : NEW_ROW_BIT));
+        writer.writeByte(keySource << KEY_SOURCE_SHIFT
+                | (oldRow == null ? 0 : OLD_ROW_BIT)
+                | (newRow == null ? 0 : NEW_ROW_BIT));
         if (keySource == EXPLICIT_KEY) {
             writer.writeBytes(change.key().getArray());
         }

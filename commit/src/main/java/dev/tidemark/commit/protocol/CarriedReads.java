@@ -1,11 +1,11 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.change.CarriedRead;
+import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -17,12 +17,11 @@ import java.util.List;
  * The reads of a small transaction with their rows. Most requests have no conflict, which the summary alone shows.
  *
  * @param summary the table of each read and, for an equality read, the hashes of its keys
- * @param encoded the reads and their rows
+ * @param encoded the reads and their rows, which {@link CommitRequest#decodeCarriedReads} returns
  */
 public record CarriedReads(Bytes summary, Bytes encoded) {
     public static final CarriedReads EMPTY = new CarriedReads(Bytes.EMPTY, Bytes.EMPTY);
 
-    private static final Codec<CarriedRead> CODEC = Codec.of(CarriedRead.class);
     private static final int PRIMARY_KEY_READ = 0;
     private static final int COLUMN_READ = 1;
     private static final int OTHER_READ = 2;
@@ -38,25 +37,15 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
         boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes);
     }
 
-    public static CarriedReads encode(List<CarriedRead> reads, Catalog catalog) {
+    /** {@code changes} are those of all effects of the request, in order. */
+    public static CarriedReads encode(List<CarriedRead> reads, List<TableChanges> changes, Catalog catalog) {
         ByteWriter summary = new ByteWriter(32);
-        ByteWriter encoded = new ByteWriter(256);
         for (CarriedRead read : reads) {
-            CODEC.write(encoded, read);
             if (!WorkingSet.isHint(read.spec())) {
                 writeSummary(summary, read.spec(), catalog.getTable(read.spec().tableId()));
             }
         }
-        return new CarriedReads(Bytes.wrap(summary.toByteArray()), Bytes.wrap(encoded.toByteArray()));
-    }
-
-    public List<CarriedRead> decode() {
-        List<CarriedRead> reads = new ArrayList<>(2);
-        ByteReader reader = new ByteReader(encoded.getArray());
-        while (reader.hasRemaining()) {
-            reads.add(CODEC.read(reader));
-        }
-        return reads;
+        return new CarriedReads(Bytes.wrap(summary.toByteArray()), CarriedReadCodec.encodeReads(reads, changes));
     }
 
     /** Returns false only if {@code filter} rules out a change to the result of every read. */

@@ -44,6 +44,22 @@ public record CommitRequest(
         @Nullable ReservationRequest reservation,
         @Nullable RowLocks locks)
         implements SequencerRequest {
+    /** Returns the carried reads with their rows, in a new list. */
+    public List<CarriedRead> decodeCarriedReads() {
+        return CarriedReadCodec.decodeReads(reads.carried().encoded(), statements);
+    }
+
+    /** Returns the specs of all reads that the statements depend on. */
+    public List<ReadSpec> listDependencies() {
+        List<ReadSpec> specs = new ArrayList<>(reads.live());
+        specs.addAll(reads.validated());
+        for (CarriedRead read : decodeCarriedReads()) {
+            if (!WorkingSet.isHint(read.spec())) {
+                specs.add(read.spec());
+            }
+        }
+        return specs;
+    }
 
     /**
      * The read set.
@@ -63,18 +79,6 @@ public record CommitRequest(
             Map<ReadSpec, QueueHead.Refill> refills) {
         public Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
             this(folding, carried, live, validated, null, Map.of());
-        }
-
-        /** Returns the specs of all reads that the statements depend on. */
-        public List<ReadSpec> listDependencies() {
-            List<ReadSpec> specs = new ArrayList<>(live);
-            specs.addAll(validated);
-            for (CarriedRead read : carried.decode()) {
-                if (!WorkingSet.isHint(read.spec())) {
-                    specs.add(read.spec());
-                }
-            }
-            return specs;
         }
     }
 

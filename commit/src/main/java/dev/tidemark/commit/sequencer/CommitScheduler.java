@@ -268,7 +268,7 @@ final class CommitScheduler {
             return createMismatch(false, 0);
         }
         Catalog catalog = entryWriter.getState().catalog();
-        List<ReadSpec> reads = request.reads().listDependencies();
+        List<ReadSpec> reads = request.listDependencies();
         if (!reads.stream().allMatch(spec -> catalog.tables().containsKey(spec.tableId()))) {
             return new SequencerResponse.Refused(SqlError.of(
                     SqlState.SERIALIZATION_FAILURE,
@@ -364,9 +364,8 @@ final class CommitScheduler {
     }
 
     private void reserveStageReads(CommitRequest request, long stageId) {
-        Set<Integer> tableIds = request.reads().listDependencies().stream()
-                .map(ReadSpec::tableId)
-                .collect(Collectors.toSet());
+        Set<Integer> tableIds =
+                request.listDependencies().stream().map(ReadSpec::tableId).collect(Collectors.toSet());
         putStageReservation(Kind.STAGE_READS, stageId, new ReservationScope.StageReads(tableIds));
         renewStage(stageId);
     }

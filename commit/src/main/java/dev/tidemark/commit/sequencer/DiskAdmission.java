@@ -140,7 +140,8 @@ final class DiskAdmission {
         long byteCount =
                 (long) EntryWriter.OUTCOME_BYTES * request.transactions().size();
         for (EncodedEffect effect : effects) {
-            byteCount += ChangeCursor.estimateStoredBytes(effect.changes()) + effect.output().getLength();
+            byteCount += ChangeCursor.estimateStoredBytes(effect.changes())
+                    + effect.output().getLength();
         }
         return request.stage() == null
                 ? byteCount

@@ -263,7 +263,7 @@ final class FoldEvaluator {
     private @Nullable Result reevaluateRequest(
             CommitRequest request, Catalog catalog, long timestamp, FoldBudgets budgets) {
         stepCount += DATAFLOW_STEPS;
-        List<CarriedRead> reads = request.reads().carried().decode();
+        List<CarriedRead> reads = request.decodeCarriedReads();
         List<CarriedRead> currentReads = new ArrayList<>(replaceQueueHead(request, reads, catalog, timestamp, budgets));
         // A cached result must reflect the changes of all shards.
         Map<ReadSpec, ReadSpec> cacheKeys =

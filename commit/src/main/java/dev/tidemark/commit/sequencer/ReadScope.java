@@ -31,7 +31,7 @@ final class ReadScope implements ReservationScope {
         head = request.reads().head();
         isRefilling = !commit.awaitsReservation();
         handOverCount = commit.handOverCount();
-        request.reads().listDependencies().stream()
+        request.listDependencies().stream()
                 .collect(Collectors.groupingBy(ReadSpec::tableId, TreeMap::new, Collectors.toList()))
                 .forEach(this::addReads);
     }

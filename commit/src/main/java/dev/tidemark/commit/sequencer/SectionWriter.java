@@ -54,7 +54,8 @@ final class SectionWriter {
 
     void addChunk(long stageId, ChunkData chunk) {
         LogFormat.writePartitionRecord(
-                getSection(chunk.partition()).bytes, new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
+                getSection(chunk.partition()).bytes,
+                new PartitionRecord.Chunk(stageId, chunk.tableId(), chunk.updates()));
     }
 
     /** Adds the net changes of the statements of one transaction, as one record per table and partition. */

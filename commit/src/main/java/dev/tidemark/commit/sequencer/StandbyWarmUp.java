@@ -36,6 +36,10 @@ final class StandbyWarmUp {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StandbyWarmUp.class);
     private static final int WARM_SAMPLE_COUNT = 3_000;
+
+    /** A larger sample would take the leader's bandwidth from the log, and runs no other code. */
+    private static final long MAX_SAMPLE_BYTES = 64 << 10;
+
     private static final long COLD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long WARM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
@@ -73,6 +77,7 @@ final class StandbyWarmUp {
         if (nowNanos - dueNanos < 0
                 || request.stage() != null
                 || request.newCatalog() != null
+                || measureChanges(request) > MAX_SAMPLE_BYTES
                 || !nextSampleNanos.compareAndSet(dueNanos, nowNanos + WARM_INTERVAL_NANOS)) {
             return;
         }
@@ -120,6 +125,14 @@ final class StandbyWarmUp {
         sequencer.submitRequest(copyRequest(sample, Map.of(), List.of()), new CompletableFuture<>());
         Objects.requireNonNull(sequencer.pollBatch(), "the first batch of a sequencer")
                 .assembleEntry();
+    }
+
+    private static long measureChanges(CommitRequest request) {
+        return request.statements().stream()
+                .mapToLong(statement -> statement.effect() == null
+                        ? 0
+                        : statement.effect().changes().getLength())
+                .sum();
     }
 
     private static Map<PlanDigest, Bytes> collectPlans(CommitRequest request, Sequencer sequencer) {

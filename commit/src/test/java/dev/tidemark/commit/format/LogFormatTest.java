@@ -40,8 +40,9 @@ class LogFormatTest {
                 LogFormat.writePartitionRecord(section, expected.getLast());
                 continue;
             }
-            List<RowChange> changes =
-                    Stream.generate(() -> drawChange(random)).limit(random.nextInt(1, 4)).toList();
+            List<RowChange> changes = Stream.generate(() -> drawChange(random))
+                    .limit(random.nextInt(1, 4))
+                    .toList();
             long offset = random.nextLong(1L << random.nextInt(52));
             timestamp += offset;
             int tableId = random.nextInt(-3, 300);

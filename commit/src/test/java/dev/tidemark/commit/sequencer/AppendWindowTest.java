@@ -1,8 +1,8 @@
 package dev.tidemark.commit.sequencer;
 
-import static dev.tidemark.commit.sequencer.AppendWindow.MIN_WINDOW_BYTES;
 import static dev.tidemark.commit.sequencer.AppendWindow.MAX_ENTRY_COUNT;
 import static dev.tidemark.commit.sequencer.AppendWindow.MIN_INTERVAL_NANOS;
+import static dev.tidemark.commit.sequencer.AppendWindow.MIN_WINDOW_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

@@ -205,7 +205,9 @@ final class SequencerFixture implements SequencerClock {
         /** Makes it the request of a small transaction, which has found no rows. */
         RequestDraft withCarriedRead(ReadSpec spec) {
             carriedReads = CarriedReads.encode(
-                    List.of(new CarriedRead(spec, List.of())), getState().catalog());
+                    List.of(new CarriedRead(spec, List.of())),
+                    List.of(),
+                    getState().catalog());
             return this;
         }
 

@@ -49,7 +49,8 @@ public final class SnapshotDelay {
             current = new Period(catalogVersion, current.candidateTimestamp(), latest.timestamp(), nowNanos);
             period = current;
         }
-        boolean followsSession = (periodNanos <= LAGGING_PERIOD_NANOS && !isPointAccess) || sessionTimestamp == lastStagedTimestamp;
+        boolean followsSession =
+                (periodNanos <= LAGGING_PERIOD_NANOS && !isPointAccess) || sessionTimestamp == lastStagedTimestamp;
         long timestamp = Math.max(followsSession ? sessionTimestamp : 0, current.delayedTimestamp());
         return latest.withTimestamp(Math.min(latest.timestamp(), timestamp));
     }

@@ -82,8 +82,9 @@ final class PipelineCommit {
     private CommitReport runRound(@Nullable StepEvaluator atSnapshot) {
         int unitEnd = findUnitEnd();
         int endIndex = atSnapshot != null ? unitEnd : findRoundEnd(unitEnd);
-        ClusterSnapshot clusterSnapshot =
-                state.getServices().getDelayedSnapshot(state.getOptions().lastCommitTimestamp(), atSnapshot == null && isSinglePointAccess());
+        ClusterSnapshot clusterSnapshot = state.getServices()
+                .getDelayedSnapshot(
+                        state.getOptions().lastCommitTimestamp(), atSnapshot == null && isSinglePointAccess());
         OverlapCheck.OverlapException overlap = null;
         while (true) {
             boolean isSingleUnit = endIndex == unitEnd;
@@ -193,7 +194,11 @@ final class PipelineCommit {
         try {
             return transactions.size() == 1
                     && statements.size() == 1
-                    && statements.getFirst().planner().apply(state.getLatestSnapshot().catalog()).isPointAccess();
+                    && statements
+                            .getFirst()
+                            .planner()
+                            .apply(state.getLatestSnapshot().catalog())
+                            .isPointAccess();
         } catch (SqlException _) {
             // The evaluation reports the error.
             return false;

@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.ResultBudget;
+import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.WriteStrategy;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
@@ -48,6 +49,7 @@ final class RequestBuilder {
         int statementCount = liveTransaction.getSucceededCount() + (liveTransaction.getError() == null ? 0 : 1);
         List<StatementRequest> statements = new ArrayList<>(statementCount);
         Map<PlanDigest, Bytes> plans = new HashMap<>();
+        List<TableChanges> changes = new ArrayList<>();
         ResultBudget resultBudget = new ResultBudget();
         for (LiveStatement statement : liveTransaction.getStatements().subList(0, statementCount)) {
             ExecutablePlan plan = folding != Folding.NONE && statement.readsTables() ? statement.getPlan() : null;
@@ -57,6 +59,9 @@ final class RequestBuilder {
             Effect effect = liveTransaction.isStaged()
                     ? new Effect(List.of(), statement.createStagedOutput(resultBudget))
                     : findEffect(statement, statements.size() < liveTransaction.getSucceededCount());
+            if (effect != null) {
+                changes.addAll(effect.changes());
+            }
             statements.add(new StatementRequest(
                     plan == null
                             ? null
@@ -73,7 +78,7 @@ final class RequestBuilder {
                 liveTransaction.getTimestamp(),
                 liveTransaction.getCatalog().version(),
                 arrivalTimestamp,
-                describeReads(evaluator, folding, head, refills),
+                describeReads(evaluator, changes, folding, head, refills),
                 statements,
                 plans.isEmpty() ? Map.of() : plans,
                 liveTransaction.getError(),
@@ -106,6 +111,7 @@ final class RequestBuilder {
 
     private static CommitRequest.Reads describeReads(
             StepEvaluator evaluator,
+            List<TableChanges> changes,
             Folding folding,
             @Nullable QueueHead head,
             Map<ReadSpec, QueueHead.Refill> refills) {
@@ -114,7 +120,7 @@ final class RequestBuilder {
         if (liveTransaction.isSmall()) {
             return new CommitRequest.Reads(
                     folding,
-                    CarriedReads.encode(liveTransaction.getCarriedReads(), liveTransaction.getCatalog()),
+                    CarriedReads.encode(liveTransaction.getCarriedReads(), changes, liveTransaction.getCatalog()),
                     List.of(),
                     validated,
                     head,

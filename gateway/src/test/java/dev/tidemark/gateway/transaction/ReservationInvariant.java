@@ -101,7 +101,7 @@ final class ReservationInvariant {
                 .anyMatch(commit -> AGE_ORDER.compare(commit, grant.request()) < 0)) {
             return;
         }
-        for (ReadSpec read : grant.request().reads().listDependencies()) {
+        for (ReadSpec read : grant.request().listDependencies()) {
             assertThat(selectRows(read, timestamp))
                     .as("rows of the reserved read %s", read)
                     .isEqualTo(selectRows(read, grant.timestamp()));

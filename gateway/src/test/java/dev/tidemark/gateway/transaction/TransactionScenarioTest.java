@@ -272,10 +272,9 @@ class TransactionScenarioTest {
                     "UPDATE rates SET rate = 5 WHERE id = 1 AND NOT EXISTS (SELECT FROM notes WHERE body = rate::text)");
             session.executeElsewhere("INSERT INTO notes SELECT n, 'n' || n FROM generate_series(2, 200) n");
             List<Integer> carriedRowCounts = new ArrayList<>();
-            session.cluster.setCommitListener(
-                    request -> carriedRowCounts.add(request.reads().carried().decode().stream()
-                            .mapToInt(read -> read.rows().size())
-                            .sum()));
+            session.cluster.setCommitListener(request -> carriedRowCounts.add(request.decodeCarriedReads().stream()
+                    .mapToInt(read -> read.rows().size())
+                    .sum()));
 
             assertThat(session.commit(transaction).error()).isNull();
             assertThat(carriedRowCounts).isNotEmpty().allMatch(rowCount -> rowCount <= LIMITS.maxRowCount());

@@ -87,7 +87,8 @@ public final class FeedServer implements AutoCloseable {
 
     /** Continues after {@code snapshot}. Only the state machine thread may call this. */
     public void restoreSnapshot(LogSnapshot snapshot) {
-        acceptedEntries = new AcceptedEntries(log, maxCacheBytes, snapshot.lastEntry().index(), snapshot.lastTimestamp());
+        acceptedEntries =
+                new AcceptedEntries(log, maxCacheBytes, snapshot.lastEntry().index(), snapshot.lastTimestamp());
         releasePolls();
     }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.log.feed;
 
-import java.util.function.Predicate;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
@@ -8,6 +7,7 @@ import dev.tidemark.transport.Transport;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A {@link LogFeed} that reads from the log replicas over the transport. Any thread may open a cursor. */
@@ -24,7 +24,11 @@ public final class RemoteLogFeed implements LogFeed {
      * @param followerRotation nodes with consecutive values prefer different followers
      * @param sharesZone tells whether a replica is in this node's zone, and must not block
      */
-    public RemoteLogFeed(Transport transport, Supplier<List<NodeAddress>> replicas, int followerRotation, Predicate<NodeAddress> sharesZone) {
+    public RemoteLogFeed(
+            Transport transport,
+            Supplier<List<NodeAddress>> replicas,
+            int followerRotation,
+            Predicate<NodeAddress> sharesZone) {
         this.sharesZone = sharesZone;
         this.followerRotation = followerRotation;
         this.transport = transport;

@@ -1,6 +1,5 @@
 package dev.tidemark.log.feed;
 
-import java.util.function.Predicate;
 import dev.tidemark.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,8 @@ final class SourceSelector {
         List<NodeAddress> candidates = new ArrayList<>(replicas);
         boolean isLeaderListed = candidates.remove(leader);
         Collections.rotate(candidates, followerRotation);
-        candidates.sort(Comparator.comparing((NodeAddress follower) -> !follower.sharesHost(localAddress)).thenComparing(follower -> !sharesZone.test(follower)));
+        candidates.sort(Comparator.comparing((NodeAddress follower) -> !follower.sharesHost(localAddress))
+                .thenComparing(follower -> !sharesZone.test(follower)));
         if (isLeaderListed) {
             candidates.add(leader);
         }

@@ -16,7 +16,8 @@ class SourceSelectorTest {
 
     @Test
     void dividesRemoteCursorsEvenlyAmongTheFollowers() {
-        assertThat(IntStream.range(4, 8).mapToObj(nodeId -> selectSource(new SourceSelector(WORKER, nodeId, _ -> false))))
+        assertThat(IntStream.range(4, 8)
+                        .mapToObj(nodeId -> selectSource(new SourceSelector(WORKER, nodeId, _ -> false))))
                 .containsExactlyInAnyOrder(FIRST, FIRST, SECOND, SECOND);
     }
 
@@ -31,8 +32,10 @@ class SourceSelectorTest {
     @Test
     void prefersAFollowerButNotTheLeaderInTheSameZone() {
         for (int nodeId = 0; nodeId < 2; nodeId++) {
-            assertThat(selectSource(new SourceSelector(WORKER, nodeId, SECOND::equals))).isEqualTo(SECOND);
-            assertThat(selectSource(new SourceSelector(WORKER, nodeId, LEADER::equals))).isNotEqualTo(LEADER);
+            assertThat(selectSource(new SourceSelector(WORKER, nodeId, SECOND::equals)))
+                    .isEqualTo(SECOND);
+            assertThat(selectSource(new SourceSelector(WORKER, nodeId, LEADER::equals)))
+                    .isNotEqualTo(LEADER);
         }
     }
 

@@ -136,7 +136,8 @@ final class NodeServer implements AutoCloseable {
         return Worker.open(
                 options,
                 transport,
-                new RemoteLogFeed(transport, controller::getLogReplicas, config.id(), controller::isLogReplicaInOwnZone),
+                new RemoteLogFeed(
+                        transport, controller::getLogReplicas, config.id(), controller::isLogReplicaInOwnZone),
                 registry,
                 directory.isWorkerDirectoryVerified());
     }

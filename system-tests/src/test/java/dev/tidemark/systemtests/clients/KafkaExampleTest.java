@@ -39,10 +39,11 @@ class KafkaExampleTest extends ThreeNodeFixture {
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(null, null, null, "-proc:none", "-d", classDirectory.toString(), source))
                 .isZero();
-        try (URLClassLoader loader = new URLClassLoader(new URL[] {classDirectory.toUri().toURL()}, getClass().getClassLoader());
+        try (URLClassLoader loader = new URLClassLoader(
+                        new URL[] {classDirectory.toUri().toURL()}, getClass().getClassLoader());
                 Connection connection = cluster.connect()) {
-            Method ingest =
-                    loader.loadClass("KafkaIngest").getMethod("ingestTopic", String.class, Consumer.class, String.class);
+            Method ingest = loader.loadClass("KafkaIngest")
+                    .getMethod("ingestTopic", String.class, Consumer.class, String.class);
             runConsumer(ingest, 0, END_OFFSET / 10);
             CompletableFuture<Void> competitor =
                     CompletableFuture.runAsync(() -> runConsumer(ingest, 1, END_OFFSET), Thread.ofPlatform()::start);
@@ -58,8 +59,11 @@ class KafkaExampleTest extends ThreeNodeFixture {
     }
 
     private void runConsumer(Method ingest, long seed, long endOffset) {
-        assertThatThrownBy(() ->
-                        ingest.invoke(null, cluster.getJdbcUrl() + "&ApplicationName=consumer", new TopicReader(seed, endOffset), PARTITION.topic()))
+        assertThatThrownBy(() -> ingest.invoke(
+                        null,
+                        cluster.getJdbcUrl() + "&ApplicationName=consumer",
+                        new TopicReader(seed, endOffset),
+                        PARTITION.topic()))
                 .hasCauseInstanceOf(WakeupException.class);
     }
 

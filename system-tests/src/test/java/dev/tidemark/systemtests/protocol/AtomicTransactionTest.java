@@ -19,6 +19,7 @@ class AtomicTransactionTest extends ProtocolFixture {
     private static final String ABORTED = "E(40001) Z(I)";
     /** More rows than a commit request holds. */
     private static final int LARGE_ROW_COUNT = 20_000;
+
     private static final int STAGED_COPY_ROW_COUNT = 40_000;
 
     private static final String LARGE_INSERT =

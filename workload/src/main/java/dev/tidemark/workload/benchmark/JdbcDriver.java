@@ -24,8 +24,8 @@ record JdbcDriver(Database database, Trial trial, Violations violations) {
         SplittableRandom seeds = new SplittableRandom(trial.seed());
         try (ClientPool pool = new ClientPool(database, Database.BULK_TIMEOUT)) {
             boolean isConsumer = trial.benchmark().effect == Microbenchmark.Effect.CONSUME;
-            List<RetryingClient> clients =
-                    pool.openClients(trial.sessionCount(), isConsumer || trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
+            List<RetryingClient> clients = pool.openClients(
+                    trial.sessionCount(), isConsumer || trial.benchmark() == Microbenchmark.ATOMIC_BATCH);
             TimedRun run = new TimedRun(trial.warmup(), trial.duration());
             for (int index = 0; index < clients.size(); index++) {
                 RetryingClient client = clients.get(index);

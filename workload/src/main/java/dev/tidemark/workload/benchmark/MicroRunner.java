@@ -78,7 +78,8 @@ record MicroRunner(Database database, MicroOptions options, Violations violation
                 client.executeAll(List.of(
                         "DROP TABLE IF EXISTS micro_events_offsets",
                         "CREATE TABLE micro_events_offsets (consumer int PRIMARY KEY, next_offset bigint NOT NULL)",
-                        "INSERT INTO micro_events_offsets SELECT n - 1, 0 FROM generate_series(1, " + trial.sessionCount() + ") AS n"));
+                        "INSERT INTO micro_events_offsets SELECT n - 1, 0 FROM generate_series(1, "
+                                + trial.sessionCount() + ") AS n"));
             }
             long totalBefore = readTotal(client, benchmark);
             Trial.Measurement measurement = trial.client().usesPgbench()
