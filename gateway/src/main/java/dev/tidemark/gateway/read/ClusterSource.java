@@ -348,7 +348,7 @@ public final class ClusterSource implements DataSource {
         if (isIncluded != null) {
             partitions = partitions.stream().filter(isIncluded::test).toList();
         }
-        boolean startsAsBulk = isBulk(spec, afterTimestamp);
+        boolean startsAsBulk = isBulk(spec, afterTimestamp) && !stopsEarly(spec, table);
         long maxLagMicros = afterTimestamp == null && write.equals(NO_WRITE) && !startsAsBulk
                 ? computeMaxLagMicros(table, primaryKeys, timestamp)
                 : 0;
@@ -406,6 +406,16 @@ public final class ClusterSource implements DataSource {
                 afterTimestamp == null
                         && !(spec.reduction() instanceof ReadSpec.Accumulate accumulate && accumulate.stored() != null);
         };
+    }
+
+    /** Returns whether a key has the first rows of {@code spec}. The partitions of one request then share where those end. */
+    private static boolean stopsEarly(ReadSpec spec, TableDefinition table) {
+        return spec.condition() instanceof KeyCondition.All
+                && spec.reduction() instanceof ReadSpec.TopRows top
+                && top.projection() == null
+                && top.groupColumns().isEmpty()
+                && !top.order().isEmpty()
+                && table.hasCompleteKey(List.of(top.order().getFirst().column()));
     }
 
     private static Map<Integer, List<Bytes>> groupByPartition(Set<Bytes> keys, int partitionCount) {

@@ -50,7 +50,9 @@ public record CorrelatedAccess(
         boolean refinesKeys = !table.findKeyPrefix(scan.access().getEqualityColumns(), keyColumns)
                 .isEmpty();
         // Each range is a read of its own, whereas keys are read in batches.
-        return refinesKeys && !hasFewRows(join.left(), catalog)
+        return refinesKeys
+                        && !hasFewRows(join.left(), catalog)
+                        && join.keys().stream().noneMatch(Plan.JoinKey::hasLargeGroups)
                 ? null
                 : new Finder(join, right).findAccess(table, refinesKeys);
     }

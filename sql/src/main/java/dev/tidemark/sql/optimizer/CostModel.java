@@ -47,6 +47,9 @@ final class CostModel {
     /** Look-ups give a narrower read set, so they are kept unless they read this many times the rows. */
     private static final double OWN_PATH_FACTOR = 4;
 
+    /** The range of each left row is a request of its own, which costs as much as reading this many rows by key. */
+    private static final int MIN_RANGED_GROUP_SIZE = 256;
+
     private static final double MAX_ROW_COUNT = 1e100;
 
     private final Statistics statistics;
@@ -225,7 +228,50 @@ final class CostModel {
                     .count();
             return length > 0 && length < key.size() && matcher.restrictsColumn(key.get(length));
         });
-        return isNarrowed ? NARROWED_LOOKUP_SELECTIVITY : 1;
+        return isNarrowed || (findRangedKey(join) instanceof Probe groups && isLarge(statistics.findCount(groups)))
+                ? NARROWED_LOOKUP_SELECTIVITY
+                : 1;
+    }
+
+    /** Returns whether the right rows of a key of {@code join} are many, and an index has them by a column that it bounds. */
+    boolean hasLargeGroupsWithRanges(Relation.Join join) {
+        boolean listsPrimaryKeys = ScanSelection.match(join.left()) instanceof ScanSelection left
+                && findRangedKey(join) != null
+                && left.selectAssumedPath()
+                        .getEqualityColumns()
+                        .equals(left.scan().table().primaryKey());
+        return statistics.isEnabled()
+                && !listsPrimaryKeys
+                && findRangedKey(join) instanceof Probe groups
+                && isLarge(statistics.requireCount(groups));
+    }
+
+    private static boolean isLarge(@Nullable Double groupSize) {
+        return groupSize != null && groupSize >= MIN_RANGED_GROUP_SIZE;
+    }
+
+    /** Returns the probe of the index prefix that {@code join} equates, if it compares the next column with its left row. */
+    private static @Nullable Probe findRangedKey(Relation.Join join) {
+        if (join.conditions().size() < 2 || !(ScanSelection.match(join.right()) instanceof ScanSelection selection)) {
+            return null;
+        }
+        Relation.Scan scan = selection.scan();
+        BitSet keyIds = RelationProperties.findEquatedColumns(scan, join.conditions());
+        BitSet comparedIds = ColumnSets.collectIds(join.conditions());
+        for (List<Integer> key : scan.table().listKeys()) {
+            List<Integer> prefix = key.stream()
+                    .takeWhile(
+                            position -> keyIds.get(scan.columns().get(position).index()))
+                    .toList();
+            if (!prefix.isEmpty()
+                    && prefix.size() < key.size()
+                    && comparedIds.get(
+                            scan.columns().get(key.get(prefix.size())).index())
+                    && scan.table().hasCompleteKey(prefix)) {
+                return new Probe.RowsPerKey(scan.table().id(), prefix);
+            }
+        }
+        return null;
     }
 
     private double estimateLookupCost(Estimate left, double rowsPerLookup) {

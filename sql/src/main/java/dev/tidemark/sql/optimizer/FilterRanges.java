@@ -48,6 +48,27 @@ public final class FilterRanges {
         return new FilterRanges(keyColumns).deriveFromConjuncts(LinearPlan.listSafeConjuncts(filter), Map.of());
     }
 
+    /** Returns the keys of {@code keyColumns} for which all {@code conjuncts} are true, or null if those also test something else. */
+    public static @Nullable RangeSet<Bytes> findExactRanges(List<Expression> conjuncts, List<Integer> keyColumns) {
+        FilterRanges derivation = new FilterRanges(keyColumns);
+        Map<Integer, ValueSet> valuesByColumn = new HashMap<>();
+        for (Expression conjunct : conjuncts) {
+            // The prefix of a LIKE pattern is weaker than the pattern.
+            if (LinearPlan.canFailForAnyRow(conjunct) || !derivation.addRestriction(conjunct, valuesByColumn)) {
+                return null;
+            }
+        }
+        long discreteCount = keyColumns.stream()
+                .takeWhile(column -> valuesByColumn.get(column) instanceof ValueSet values && values.isDiscrete())
+                .count();
+        if (!keyColumns.stream().limit(discreteCount + 1).toList().containsAll(valuesByColumn.keySet())) {
+            return null;
+        }
+        RangeSet<Bytes> ranges = TreeRangeSet.create();
+        derivation.addRanges(valuesByColumn, 0, Bytes.EMPTY, ranges);
+        return derivation.remainingRangeCount > 0 ? ranges : null;
+    }
+
     /** Returns whether {@code predicate} can limit the values of the column {@code columnIndex} once its parameters are known. */
     public static boolean restrictsColumn(Expression predicate, int columnIndex) {
         if (predicate instanceof Expression.Or or) {
@@ -123,13 +144,14 @@ public final class FilterRanges {
         }
     }
 
-    private void addRestriction(Expression predicate, Map<Integer, ValueSet> valuesByColumn) {
+    /** Returns whether {@code predicate} restricts a key column to constants. */
+    private boolean addRestriction(Expression predicate, Map<Integer, ValueSet> valuesByColumn) {
         Restriction restriction = Restriction.matchWeakly(predicate);
         int column = restriction == null
                 ? findNotNullColumn(predicate)
                 : restriction.column().index();
         if (!keyColumns.contains(column)) {
-            return;
+            return false;
         }
         ValueSet values = restriction == null ? createInterval(Bytes.EMPTY, NULL_KEY) : toValueSet(restriction);
         if (values != null) {
@@ -138,6 +160,7 @@ public final class FilterRanges {
                     : 0;
             valuesByColumn.merge(column, values, ValueSet::intersect);
         }
+        return values != null;
     }
 
     private static int findNotNullColumn(Expression predicate) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.optimizer;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.catalog.TableKind;
@@ -8,23 +9,27 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import dev.tidemark.sql.plan.Probe;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Adds a top-k below an operator that one row of each group decides: EXISTS, DISTINCT, or a single min or max. */
+/** Adds a top-k below an operator that one row of each group decides: EXISTS, DISTINCT, min or max. */
 final class GroupLimits {
     /** Smaller groups cost less to read whole than to seek in every partition. */
     private static final int MIN_QUERY_GROUP_SIZE = 64;
 
     /** A write reads each group separately, and the sequencer folds it more easily if it carries whole groups. */
     private static final int MIN_WRITE_GROUP_SIZE = 1024;
+
+    private static final int MAX_EXTREME_COUNT = 4;
 
     private final PlanningContext context;
     private final Statistics statistics;
@@ -47,21 +52,42 @@ final class GroupLimits {
         if (input instanceof Relation.Aggregate aggregate) {
             return isQuery ? input : limitAggregate(aggregate);
         }
-        BitSet inputIds = Relations.getOutputIds(input);
-        BitSet readIds = ColumnSets.collectIds(conditions);
-        readIds.and(inputIds);
-        boolean testsOnlyKeys = conditions.stream()
-                .allMatch(condition -> EquiCondition.match(condition, inputIds) instanceof EquiCondition key
-                        && key.inner() instanceof Column);
-        if ((kind != JoinKind.SEMI && kind != JoinKind.ANTI) || !testsOnlyKeys) {
+        if (kind != JoinKind.SEMI && kind != JoinKind.ANTI) {
             return input;
         }
-        return limitScan(
-                input,
-                Relations.getOutputs(input).stream()
-                        .filter(column -> readIds.get(column.index()))
-                        .toList(),
-                null);
+        BitSet inputIds = Relations.getOutputIds(input);
+        List<Column> keys = new ArrayList<>();
+        List<AggregateCall.Ordering> orders = new ArrayList<>();
+        for (Expression condition : conditions) {
+            if (EquiCondition.match(condition, inputIds) instanceof EquiCondition key
+                    && key.inner() instanceof Column column) {
+                keys.add(column);
+            } else if (orders.isEmpty()
+                    && findDecidingOrder(condition, inputIds) instanceof AggregateCall.Ordering order) {
+                orders.add(order);
+            } else {
+                return input;
+            }
+        }
+        return limitScan(input, Relations.removeDuplicates(keys), Iterables.getOnlyElement(orders, null));
+    }
+
+    /** Any row exceeds a bound if the greatest one does. Returns null unless {@code condition} bounds a column of {@code inputIds}. */
+    private static AggregateCall.@Nullable Ordering findDecidingOrder(Expression condition, BitSet inputIds) {
+        if (!(condition instanceof Expression.Comparison comparison)) {
+            return null;
+        }
+        boolean isLeftInner = ColumnSets.readsAny(comparison.left(), inputIds);
+        if (isLeftInner == ColumnSets.readsAny(comparison.right(), inputIds)
+                || !(ColumnSets.findPlainColumn(isLeftInner ? comparison.left() : comparison.right())
+                        instanceof Column column)) {
+            return null;
+        }
+        return switch (comparison.operator()) {
+            case GREATER, GREATER_OR_EQUAL -> new AggregateCall.Ordering(column, isLeftInner, false);
+            case LESS, LESS_OR_EQUAL -> new AggregateCall.Ordering(column, !isLeftInner, false);
+            case EQUAL, NOT_EQUAL, NOT_DISTINCT -> null;
+        };
     }
 
     /** Returns a replacement for the optimized {@code aggregate}. A write lists no groups, so it gains only where a join names them. */
@@ -95,21 +121,43 @@ final class GroupLimits {
     }
 
     private Relation limitAggregate(Relation.Aggregate aggregate) {
-        AggregateCall.Ordering order = findExtremeOrder(aggregate);
         // A group's key is the least of its equal values.
-        if ((order == null && !aggregate.columns().stream().allMatch(column -> existenceCountIds.get(column.index())))
-                || aggregate.keys().stream().anyMatch(key -> Values.canDiffer(key.type()))) {
+        if (aggregate.keys().stream().anyMatch(key -> Values.canDiffer(key.type()))) {
             return aggregate;
         }
-        return Relations.mapInputs(aggregate, input -> limitScan(input, aggregate.keys(), order));
+        if (aggregate.columns().stream().allMatch(column -> existenceCountIds.get(column.index()))) {
+            return Relations.mapInputs(aggregate, input -> limitScan(input, aggregate.keys(), null));
+        }
+        List<Relation> firstRows = new ArrayList<>();
+        for (AggregateCall call : Relations.removeDuplicates(aggregate.calls())) {
+            if (firstRows.size() == MAX_EXTREME_COUNT
+                    || !(findExtremeOrder(call) instanceof AggregateCall.Ordering order)
+                    || !(limitScan(aggregate.input(), aggregate.keys(), order) instanceof Relation.TopK rows)
+                    || rows.equals(aggregate.input())) {
+                return aggregate;
+            }
+            firstRows.add(rows);
+        }
+        List<Column> columns = Relations.getOutputs(aggregate.input());
+        Relation input = firstRows.size() == 1
+                ? firstRows.getFirst()
+                : Projection.createUnion(
+                                firstRows.stream()
+                                        .map(rows -> context.renumberColumns(new Projection(rows, columns)))
+                                        .toList(),
+                                columns)
+                        .relation();
+        return Relations.mapInputs(aggregate, _ -> input);
     }
 
     /** Returns the order whose first row has the result of each call of {@code aggregate}, or null. */
-    static AggregateCall.@Nullable Ordering findExtremeOrder(Relation.Aggregate aggregate) {
-        if (aggregate.calls().stream().distinct().count() != 1) {
-            return null;
-        }
-        AggregateCall call = aggregate.calls().getFirst();
+    private static AggregateCall.@Nullable Ordering findExtremeOrder(Relation.Aggregate aggregate) {
+        return aggregate.calls().stream().distinct().count() == 1
+                ? findExtremeOrder(aggregate.calls().getFirst())
+                : null;
+    }
+
+    private static AggregateCall.@Nullable Ordering findExtremeOrder(AggregateCall call) {
         boolean isGreatest = call.function().equals("max");
         return (isGreatest || call.function().equals("min"))
                         && call.filter() == null
@@ -146,13 +194,11 @@ final class GroupLimits {
             if (order == null || order.key().equals(next)) {
                 Double groupSize = statistics.requireCount(
                         new Probe.RowsPerKey(scan.table().id(), prefix));
-                boolean isNeverNull = scan.table().columns().get(key.get(width)).isNeverNull();
+
                 boolean descending = order != null && order.descending();
                 return groupSize != null && groupSize >= (isQuery ? MIN_QUERY_GROUP_SIZE : MIN_WRITE_GROUP_SIZE)
                         ? Relations.keepFirstRow(
-                                rows,
-                                groupColumns,
-                                List.of(new AggregateCall.Ordering(next, descending, descending && isNeverNull)))
+                                rows, groupColumns, List.of(new AggregateCall.Ordering(next, descending, false)))
                         : rows;
             }
         }

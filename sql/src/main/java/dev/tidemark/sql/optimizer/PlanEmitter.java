@@ -13,6 +13,7 @@ import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AccessPath;
@@ -184,6 +185,13 @@ final class PlanEmitter {
 
     private Emitted emitJoin(Relation.Join join, BitSet neededIds) {
         BitSet rightIds = Relations.getOutputIds(join.right());
+        if (costs.getStatistics().isEnabled()
+                && join.kind() == Plan.JoinKind.LEFT
+                && !neededIds.intersects(rightIds)
+                && matchesOnePrimaryKey(join)) {
+            return emitRelation(join.left(), neededIds);
+        }
+        boolean hasLargeGroups = costs.hasLargeGroupsWithRanges(join);
         List<EquiCondition> keys = new ArrayList<>();
         List<Expression> residual = new ArrayList<>();
         for (Expression condition : join.conditions()) {
@@ -212,7 +220,10 @@ final class PlanEmitter {
         Emitted layout = Emitted.of(UNIT, leftColumns).appendColumns(UNIT, leftOutputs.size(), rightColumns);
         List<Plan.JoinKey> joinKeys = keys.stream()
                 .map(key -> new Plan.JoinKey(
-                        leftOutputs.indexOf(key.outer()), rightOutputs.indexOf(key.inner()), key.nullsMatch()))
+                        leftOutputs.indexOf(key.outer()),
+                        rightOutputs.indexOf(key.inner()),
+                        key.nullsMatch(),
+                        hasLargeGroups))
                 .distinct()
                 .toList();
         return new Emitted(
@@ -223,6 +234,12 @@ final class PlanEmitter {
                         joinKeys,
                         resolveConjunction(layout, residual)),
                 layout.bindings());
+    }
+
+    private static boolean matchesOnePrimaryKey(Relation.Join join) {
+        return ScanSelection.match(join.right()) != null
+                && RelationProperties.isUniqueOn(
+                        join.right(), RelationProperties.findEquatedColumns(join.right(), join.conditions()));
     }
 
     private Emitted emitAggregate(Relation.Aggregate aggregate, BitSet neededIds) {

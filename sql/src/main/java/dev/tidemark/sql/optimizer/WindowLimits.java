@@ -29,7 +29,6 @@ record WindowLimits(Relation.FlatMap window, Relation.Extend keys, Relation.Aggr
     static @Nullable WindowLimits match(Relation relation) {
         if (relation instanceof Relation.FlatMap window
                 && window.function().equals(WindowFunctions.FUNCTION)
-                && !window.withOrdinality()
                 && window.input() instanceof Relation.Extend keys
                 && keys.input() instanceof Relation.Aggregate partitions
                 && partitions.calls().size() == 1
@@ -75,12 +74,14 @@ record WindowLimits(Relation.FlatMap window, Relation.Extend keys, Relation.Aggr
         Relation firstRows = new Relation.TopK(
                 partitions.input(), partitions.keys(), getCollector().order(), limit, null);
         Relation input = Relations.mapInputs(keys, _ -> Relations.mapInputs(partitions, _ -> firstRows));
-        return new Relation.FlatMap(input, window.function(), window.arguments(), false, window.columns());
+        return new Relation.FlatMap(
+                input, window.function(), window.arguments(), window.withOrdinality(), window.columns());
     }
 
     private boolean isRowNumber(Expression column) {
-        int index = window.columns().indexOf(column) - (window.columns().size() - countFunctions());
-        return index >= 0 && getFunctionName(index).equals("row_number");
+        int endIndex = window.columns().size() - (window.withOrdinality() ? 1 : 0);
+        int index = window.columns().indexOf(column) - (endIndex - countFunctions());
+        return index >= 0 && index < countFunctions() && getFunctionName(index).equals("row_number");
     }
 
     private boolean readsOnlyEarlierRows(int functionIndex) {

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.plan;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
@@ -139,8 +141,20 @@ public sealed interface Plan {
         }
     }
 
-    /** A column of the left input and one of the right input that must be equal. */
-    record JoinKey(int leftColumn, int rightColumn, boolean nullsMatch) {}
+    /**
+     * A column of the left input and one of the right input that must be equal.
+     *
+     * @param hasLargeGroups whether so many right rows share a key that each left row should read only its range of them
+     */
+    record JoinKey(
+            int leftColumn,
+            int rightColumn,
+            boolean nullsMatch,
+            @Since(ClusterVersion.V0_5) boolean hasLargeGroups) {
+        public JoinKey(int leftColumn, int rightColumn, boolean nullsMatch) {
+            this(leftColumn, rightColumn, nullsMatch, false);
+        }
+    }
 
     /** Which rows a join outputs. */
     enum JoinKind {

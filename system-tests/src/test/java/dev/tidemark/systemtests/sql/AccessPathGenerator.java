@@ -51,7 +51,7 @@ final class AccessPathGenerator {
 
     /** Returns a query whose set of rows is the same in any database. */
     String generateQuery() {
-        return switch (random.nextInt(17)) {
+        return switch (random.nextInt(19)) {
             case 0, 1 -> "SELECT * FROM jobs j WHERE " + generateFilter();
             case 2, 3 -> "SELECT * FROM jobs j WHERE " + generateFilter() + generatePage("j.id");
             case 4 ->
@@ -61,11 +61,24 @@ final class AccessPathGenerator {
                 choose(
                                 "SELECT v.id FROM vans v WHERE %s",
                                 "SELECT v.id FROM vans v WHERE NOT %s", "SELECT v.id, %s FROM vans v")
-                        .formatted("EXISTS (SELECT FROM jobs j WHERE j.van = v.id AND " + generateFilter() + ")");
+                        .formatted("EXISTS (SELECT FROM jobs j WHERE j.van = v.id AND "
+                                + choose(
+                                        generateFilter(),
+                                        generateFilter(),
+                                        "due * 1 > v.id",
+                                        "due > v.since",
+                                        "v.since >= due")
+                                + ")");
             case 6 ->
                 "SELECT v.id, (SELECT %s FROM pings p WHERE p.van = v.id%s) FROM vans v WHERE %s"
                         .formatted(
-                                choose("min(tick)", "max(tick)", "min(speed)", "max(speed)", "count(*)"),
+                                choose(
+                                        "min(tick)",
+                                        "max(tick)",
+                                        "min(speed)",
+                                        "max(speed)",
+                                        "count(*)",
+                                        "max(tick) - min(speed)"),
                                 choose("", "", " AND p.tick > v.since", " AND speed < 9"),
                                 generateVanFilter());
             case 7 ->
@@ -75,7 +88,7 @@ final class AccessPathGenerator {
                 "SELECT %1$s, %2$s FROM jobs j WHERE %3$s GROUP BY 1 ORDER BY 1%4$s LIMIT %5$d"
                         .formatted(
                                 chooseColumn(),
-                                choose("count(*)", "max(due)", "min(priority)", "sum(cost)", "1"),
+                                choose("count(*)", "max(due)", "min(due), max(due)", "min(priority)", "sum(cost)", "1"),
                                 generateFilter(),
                                 chooseDirection(),
                                 chooseLimit());
@@ -124,10 +137,14 @@ final class AccessPathGenerator {
             case 15 ->
                 "SELECT id FROM (SELECT id FROM jobs j WHERE %s UNION ALL SELECT tick FROM pings) q ORDER BY id DESC LIMIT %d OFFSET %d"
                         .formatted(generateFilter(), chooseLimit(), random.nextInt(30));
+            case 16 ->
+                "SELECT v.id, count(*), sum(p.speed) FROM vans v %s JOIN pings p ON p.van = v.id AND p.tick BETWEEN v.since AND v.since + 99 WHERE %s GROUP BY 1"
+                        .formatted(choose("", "LEFT"), generateVanFilter());
             default ->
-                "SELECT %s FROM jobs j WHERE %s"
+                "SELECT %s FROM jobs j%s WHERE %s"
                         .formatted(
                                 choose("count(*)", "min(due)", "max(priority)", "count(DISTINCT van)"),
+                                choose("", " LEFT JOIN vans v ON v.id = j.van", " LEFT JOIN vans v ON v.depot = j.van"),
                                 generateFilter());
         };
     }

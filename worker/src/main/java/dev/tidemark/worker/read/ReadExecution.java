@@ -181,6 +181,9 @@ final class ReadExecution {
             new CopyEndReader(end, page).addRows(table);
             return null;
         }
+        if (IndexCountReader.tryCreate(table, path, page) instanceof IndexCountReader counter) {
+            return counter.read(token);
+        }
         if (!(path.order() instanceof OrderMatch order && order.needsSkipScan())) {
             return new SnapshotReader(table, path, page, trace).read(token);
         }

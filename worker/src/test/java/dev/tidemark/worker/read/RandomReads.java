@@ -15,6 +15,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.TestSchema;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ record RandomReads(Random random, RandomHistory history) {
                     new ReadSpec.StoredAccumulation(accumulations.getFirst().id(), moveToFirstColumn(condition), null);
             return new ReadSpec(
                     TestSchema.ITEMS_ID, condition, null, new ReadSpec.Accumulate(history.accumulation, stored));
+        }
+        if (choice == 3) {
+            return drawCount();
         }
         List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
         Expression filter = random.nextBoolean()
@@ -90,6 +94,19 @@ record RandomReads(Random random, RandomHistory history) {
             return range.withFilters(List.of(new RowRange.ColumnFilter(column, bounds)));
         }
         return condition instanceof KeyCondition.All && random.nextInt(4) > 0 ? null : range;
+    }
+
+    /** Returns a count that an index can often answer without its rows. */
+    private ReadSpec drawCount() {
+        List<Integer> columns = CONDITION_COLUMNS.get(random.nextInt(CONDITION_COLUMNS.size()));
+        Expression filter =
+                random.nextInt(3) == 0 ? null : random.nextBoolean() ? drawFilter(1) : RandomHistory.INDEX_PREDICATE;
+        List<Expression> keys = random.nextBoolean() ? List.of() : List.of(TestSchema.createColumn(columns.getFirst()));
+        return new ReadSpec(
+                TestSchema.ITEMS_ID,
+                drawCondition(columns, this::getValueCount),
+                filter,
+                new ReadSpec.Accumulate(new Accumulation(filter, keys, List.of()), null));
     }
 
     private Expression drawFilter(int depth) {

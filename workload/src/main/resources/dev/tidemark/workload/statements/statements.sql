@@ -131,7 +131,7 @@ SELECT s.id, d.name FROM bench_depots d JOIN bench_shipments s ON s.depot_id = d
 SELECT s.id FROM bench_shipments s JOIN bench_depots d ON d.id = s.depot_id WHERE d.region = {'region 3'} ORDER BY s.id DESC LIMIT 20;
 
 -- email_page
-SELECT s.id FROM bench_shipments s JOIN bench_customers c ON c.id = s.customer_id WHERE c.email = {'c77bench_example.com'} ORDER BY s.created_at DESC LIMIT 5;
+SELECT s.id FROM bench_shipments s JOIN bench_customers c ON c.id = s.customer_id WHERE c.email = {'c77@example.com'} ORDER BY s.created_at DESC LIMIT 5;
 
 -- customers_with_counts
 SELECT c.id, count(s.id) FROM bench_customers c LEFT JOIN bench_shipments s ON s.customer_id = c.id GROUP BY c.id ORDER BY c.id DESC LIMIT 20;
@@ -149,7 +149,7 @@ SELECT id, row_number() OVER (ORDER BY created_at DESC) FROM bench_shipments ORD
 SELECT created_at FROM bench_shipments UNION ALL SELECT finished_at FROM bench_jobs WHERE finished_at IS NOT NULL ORDER BY 1 LIMIT 20 OFFSET 20;
 
 -- by_email
-SELECT s.id FROM bench_customers c JOIN bench_shipments s ON s.customer_id = c.id WHERE c.email = {'c77bench_example.com'} AND s.status = {'delivered'};
+SELECT s.id FROM bench_customers c JOIN bench_shipments s ON s.customer_id = c.id WHERE c.email = {'c77@example.com'} AND s.status = {'delivered'};
 
 -- by_plate
 SELECT s.id FROM bench_shipments s JOIN bench_trucks t ON t.id = s.truck_id WHERE t.plate = {'FM-42'};
@@ -296,7 +296,7 @@ UPDATE bench_shipments SET note = {'d'} WHERE truck_id = {43} AND status = {'in_
 UPDATE bench_shipments s SET note = c.note FROM bench_corrections c WHERE c.shipment_id = s.id;
 
 -- update_by_email
-UPDATE bench_shipments SET note = {'e'} WHERE status = {'delivered'} AND customer_id IN (SELECT id FROM bench_customers WHERE email = {'c79bench_example.com'});
+UPDATE bench_shipments SET note = {'e'} WHERE status = {'delivered'} AND customer_id IN (SELECT id FROM bench_customers WHERE email = {'c79@example.com'});
 
 -- update_old_batch
 UPDATE bench_jobs SET owner = owner WHERE id IN (SELECT id FROM bench_jobs WHERE finished_at < {@N/2} LIMIT 100);
@@ -309,3 +309,12 @@ DELETE FROM bench_trucks t WHERE id = {7} AND NOT EXISTS (SELECT FROM bench_ping
 
 -- delete_expired_pings
 DELETE FROM bench_pings WHERE truck_id IN ({1}, {2}) AND seen_at < {@0};
+
+-- pings_around_inspection
+SELECT t.id, p.speed FROM bench_trucks t JOIN bench_pings p ON p.truck_id = t.id AND p.seen_at BETWEEN t.inspected_at AND t.inspected_at + interval '10 min' WHERE t.depot_id = {7};
+
+-- seen_since_inspection
+SELECT id FROM bench_trucks t WHERE depot_id < {10} AND EXISTS (SELECT FROM bench_pings p WHERE p.truck_id = t.id AND p.seen_at > t.inspected_at);
+
+-- seen_range_per_truck
+SELECT truck_id, min(seen_at), max(seen_at) FROM bench_pings GROUP BY 1;
