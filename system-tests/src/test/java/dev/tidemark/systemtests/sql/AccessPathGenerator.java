@@ -51,7 +51,8 @@ final class AccessPathGenerator {
 
     /** Returns a query whose set of rows is the same in any database. */
     String generateQuery() {
-        return switch (random.nextInt(19)) {
+        int kind = random.nextInt(19);
+        return switch (kind) {
             case 0, 1 -> "SELECT * FROM jobs j WHERE " + generateFilter();
             case 2, 3 -> "SELECT * FROM jobs j WHERE " + generateFilter() + generatePage("j.id");
             case 4 ->
@@ -95,6 +96,12 @@ final class AccessPathGenerator {
             case 9 ->
                 "SELECT j.id, count(p.tick) FROM jobs j LEFT JOIN pings p ON p.van = j.van AND p.speed = j.cost WHERE %s GROUP BY j.id%s%s"
                         .formatted(generateFilter(), choose("", " HAVING count(p.tick) > 1"), generatePage("j.id"));
+            default -> generateSpecialQuery(kind);
+        };
+    }
+
+    private String generateSpecialQuery(int kind) {
+        return switch (kind) {
             case 10 ->
                 "SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY %s ORDER BY %s, id) AS n FROM jobs j WHERE %s) q WHERE n %s %d"
                         .formatted(

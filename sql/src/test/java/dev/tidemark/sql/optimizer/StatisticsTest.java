@@ -1,0 +1,101 @@
+package dev.tidemark.sql.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Probe;
+import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.statement.PlannedStatement;
+import dev.tidemark.sql.statement.Planner;
+import dev.tidemark.sql.statement.PlannerFixture;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which statements ask for estimates, and what their plans do with the answers. */
+class StatisticsTest {
+    private final Planner planner = new Planner(List.of(), password -> password);
+    private final Catalog catalog = PlannerFixture.createFreight().applyDdl("""
+            CREATE TABLE parcels (id int PRIMARY KEY, status text, customer int, code text UNIQUE, due int, tries int);
+            CREATE INDEX by_status ON parcels (status);
+            CREATE INDEX by_customer ON parcels (customer);
+            CREATE INDEX pending ON parcels (due) WHERE tries < 5 AND customer IS NOT NULL
+            """).getCatalog();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM parcels WHERE id = $1 AND status = $2",
+                "UPDATE parcels SET due = 1 WHERE id = ANY ($1) AND status = $2 AND customer = $3",
+                "SELECT * FROM parcels WHERE code = $1 AND status = $2",
+                "SELECT * FROM parcels WHERE customer = $1 ORDER BY id LIMIT 5",
+                "SELECT * FROM shipments s JOIN holds h ON h.shipment_id = s.id WHERE s.id = $1",
+                "UPDATE shipments SET depot_id = $1 WHERE truck_id = $2 AND status <> 'delivered'",
+                "DELETE FROM holds WHERE created_at < $1"
+            })
+    void statementWithoutAlternativesHasNoProbes(String text) {
+        assertThat(plan(text, Map.of()).probes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"status", "customer"})
+    void smallerCountChoosesTheIndex(String rareColumn) {
+        int position = rareColumn.equals("status") ? 1 : 2;
+        String plan = explain(
+                "SELECT id FROM parcels WHERE status = $1 AND customer = $2",
+                probe -> probe instanceof Probe.RowCount count
+                                && count.path().getColumns().contains(position)
+                        ? 4
+                        : 65_536);
+
+        assertThat(plan).contains("using by_" + rareColumn);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'tries < 5 AND customer IS NOT NULL', true",
+        "'tries < 4 AND customer <> 3', true",
+        "'tries <= 4 AND customer <> 3', true",
+        "'tries IN (1, 2) AND customer <> 3', true",
+        "'(tries = 1 OR tries < 0) AND customer <> 3', true",
+        "'tries <= 5 AND customer <> 3', false",
+        "'tries < 6 AND customer <> 3', false",
+        "'tries > 2 AND customer <> 3', false",
+        "'tries IN (1, 7) AND customer <> 3', false",
+        "'(tries = 1 OR status = ''a'') AND customer <> 3', false",
+        "'tries < 5', false"
+    })
+    void partialIndexServesOnlyConditionsThatImplyItsPredicate(String condition, boolean isUsed) {
+        String plan = explain("SELECT id FROM parcels WHERE due = 1 AND " + condition, _ -> 4);
+
+        assertThat(plan.contains("using pending")).as(plan).isEqualTo(isUsed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void parameterDecidesWhetherPartialIndexServes(boolean isImplied) {
+        String plan = explain(
+                "SELECT id FROM parcels WHERE due = 1 AND tries = $1 AND customer <> 3", _ -> isImplied ? 1 : 0);
+
+        assertThat(plan.contains("using pending")).as(plan).isEqualTo(isImplied);
+    }
+
+    private String explain(String text, ToLongFunction<Probe> prober) {
+        Map<Probe, Long> results = new HashMap<>();
+        PlannedStatement planned = plan("EXPLAIN " + text, results);
+        while (!planned.probes().isEmpty()) {
+            planned.probes().forEach(probe -> results.put(probe, prober.applyAsLong(probe)));
+            planned = plan("EXPLAIN " + text, results);
+        }
+        return String.join("\n", ((Action.Explain) planned.action()).lines());
+    }
+
+    private PlannedStatement plan(String text, Map<Probe, Long> results) {
+        return planner.plan(StatementParser.parse(text).getFirst(), catalog, List.of(), results);
+    }
+}
