@@ -1,5 +1,10 @@
 package dev.tidemark.gateway.transaction;
 
+import java.util.stream.LongStream;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.core.Row;
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
@@ -65,11 +70,12 @@ class KeyQueryTest {
     void returnsAllRowsOfAListThatIsTooLongForTheRead() {
         ScriptedSession.runScript(RequestLimits.DEFAULT, session -> {
             session.executeElsewhere(
-                    "CREATE TABLE items (tenant int, id int, PRIMARY KEY (tenant, id))",
+                    "CREATE TABLE items (tenant int, id bigint, PRIMARY KEY (tenant, id))",
                     "INSERT INTO items VALUES (1, 1), (1, 2), (1, 3)");
-            Statement query = session.createStatement(IntStream.rangeClosed(1, 70_000)
-                    .mapToObj(Integer::toString)
-                    .collect(Collectors.joining(",", "SELECT id FROM items WHERE tenant = 1 AND id = ANY('{", "}')")));
+            Statement template = session.createStatement("SELECT id FROM items WHERE tenant = 1 AND id = ANY($1::bigint[])");
+            Object ids = Row.of(LongStream.rangeClosed(1, 70_000).boxed().toArray());
+            Statement query = new Statement(
+                    template.planner(), template.namedColumns(), new StatementContext(Row.of(ids), 0, 0, Map.of()), null, false, () -> 0);
             assertThat((Set<?>) runQuery(new DirectExecution(new TransactionState(session.services, OPTIONS)), query))
                     .hasSize(3);
         });
