@@ -1,5 +1,7 @@
 package dev.tidemark.transport.loop;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.tidemark.core.FailStop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -23,6 +25,8 @@ public final class CarrierLoop extends ManualIoEventLoop {
     private static final long WAIT_WITHOUT_TIMEOUT = 0;
 
     private final RunQueue runQueue;
+    private final SpinPolicy spinPolicy = new SpinPolicy();
+    private final AtomicInteger threadCount = new AtomicInteger();
     private final Executor longSlicePool;
 
     CarrierLoop(IoEventLoopGroup group, IoHandlerFactory ioHandlers, String name, Executor longSlicePool) {
@@ -87,7 +91,12 @@ public final class CarrierLoop extends ManualIoEventLoop {
         SliceScheduler scheduler = new SliceScheduler(runQueue, longSlicePool);
         VirtualThreads.createThread(scheduler, name, bindToLoop(() -> {
                     SCHEDULER.set(scheduler);
-                    task.run();
+                    threadCount.incrementAndGet();
+                    try {
+                        task.run();
+                    } finally {
+                        threadCount.decrementAndGet();
+                    }
                 }))
                 .start();
     }
@@ -128,7 +137,11 @@ public final class CarrierLoop extends ManualIoEventLoop {
     private void runUntilStopped() {
         try {
             while (!isTerminated()) {
-                run(WAIT_WITHOUT_TIMEOUT);
+                long startNanos = System.nanoTime();
+                if (!(spinPolicy.allowsSpin(threadCount.get()) && spinUntilEvent(startNanos))) {
+                    run(WAIT_WITHOUT_TIMEOUT);
+                }
+                spinPolicy.recordWait(System.nanoTime() - startNanos);
                 if (!runQueue.isEmpty()) {
                     Thread.yield();
                     runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
@@ -139,5 +152,21 @@ public final class CarrierLoop extends ManualIoEventLoop {
         } finally {
             runQueue.close();
         }
+    }
+
+    /** Returns whether the loop has handled an event, or has a thread to run. */
+    private boolean spinUntilEvent(long startNanos) {
+        for (long pollNanos = startNanos; pollNanos - startNanos < SpinPolicy.MAX_SPIN_NANOS; ) {
+            if (runNow() > 0 || !runQueue.isEmpty()) {
+                return true;
+            }
+            long previousNanos = pollNanos;
+            pollNanos = System.nanoTime();
+            if (pollNanos - previousNanos > SpinPolicy.PREEMPTION_NANOS) {
+                spinPolicy.recordPreemption();
+                return false;
+            }
+        }
+        return false;
     }
 }
