@@ -68,7 +68,7 @@ public record DirectExecution(TransactionState state) implements ClusterExecutio
         }
         state.setCatalog(catalog);
         if (keyRead != null
-                && catalog == knownCatalog
+                && plan.equals(knownPlan)
                 && plan.findKeyQuery() instanceof KeyQuery query
                 && query.tryEvaluate(
                                 state.getSource(),
