@@ -24,6 +24,7 @@ import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.transport.loop.CarrierLoop;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
     }
 
     <T> T runCommit(CapacityPool pool, Supplier<T> commit) {
+        CarrierLoop.announceCommit();
         return runAdmitted(Phase.COMMITTING, pool, () -> {
             try {
                 return commit.get();

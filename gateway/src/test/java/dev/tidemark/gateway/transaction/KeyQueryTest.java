@@ -1,22 +1,19 @@
 package dev.tidemark.gateway.transaction;
 
-import java.util.stream.LongStream;
-import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.core.Row;
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs queries by primary key without a dataflow, and with one in a transaction. Any call to the cluster can fail. */
@@ -72,10 +69,16 @@ class KeyQueryTest {
             session.executeElsewhere(
                     "CREATE TABLE items (tenant int, id bigint, PRIMARY KEY (tenant, id))",
                     "INSERT INTO items VALUES (1, 1), (1, 2), (1, 3)");
-            Statement template = session.createStatement("SELECT id FROM items WHERE tenant = 1 AND id = ANY($1::bigint[])");
+            Statement template =
+                    session.createStatement("SELECT id FROM items WHERE tenant = 1 AND id = ANY($1::bigint[])");
             Object ids = Row.of(LongStream.rangeClosed(1, 70_000).boxed().toArray());
             Statement query = new Statement(
-                    template.planner(), template.namedColumns(), new StatementContext(Row.of(ids), 0, 0, Map.of()), null, false, () -> 0);
+                    template.planner(),
+                    template.namedColumns(),
+                    new StatementContext(Row.of(ids), 0, 0, Map.of()),
+                    null,
+                    false,
+                    () -> 0);
             assertThat((Set<?>) runQuery(new DirectExecution(new TransactionState(session.services, OPTIONS)), query))
                     .hasSize(3);
         });

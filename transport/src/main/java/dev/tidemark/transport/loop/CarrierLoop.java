@@ -1,7 +1,5 @@
 package dev.tidemark.transport.loop;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import dev.tidemark.core.FailStop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -12,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +49,13 @@ public final class CarrierLoop extends ManualIoEventLoop {
     public static void leaveLoop() {
         if (SCHEDULER.get() instanceof SliceScheduler scheduler && scheduler.moveToPool()) {
             Thread.yield();
+        }
+    }
+
+    /** Tells the loop of the calling thread, if it has one, that the thread is about to wait for a commit. */
+    public static void announceCommit() {
+        if (findCurrent() instanceof CarrierLoop loop) {
+            loop.spinPolicy.recordCommit();
         }
     }
 

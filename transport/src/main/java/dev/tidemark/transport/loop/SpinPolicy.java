@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides whether a loop polls for its next event instead of sleeping. A few sessions that send one request after another wait mostly for
  * processors to wake up, and polling doubles their rate; see journal/read-path.md. It pays only while nearly every event arrives
- * within the poll, and no other thread needs the processor. Confined to the loop.
+ * within the poll, and no other thread needs the processor. The loop and its threads update it without synchronization, because only speed depends on it.
  */
 final class SpinPolicy {
     static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -19,6 +19,7 @@ final class SpinPolicy {
 
     private static final int LONG_WAIT_PENALTY = 4;
     private static final int PREEMPTION_PENALTY = 16;
+    private static final int COMMIT_PENALTY = 2 * MAX_SCORE;
 
     private int score = -MAX_SCORE;
 
@@ -33,6 +34,11 @@ final class SpinPolicy {
 
     void recordPreemption() {
         addToScore(-PREEMPTION_PENALTY);
+    }
+
+    /** A commit passes through many other threads, and polling would take their processors. */
+    void recordCommit() {
+        addToScore(-COMMIT_PENALTY);
     }
 
     private void addToScore(int amount) {
