@@ -53,7 +53,7 @@ final class HistoryConnection implements AutoCloseable {
     }
 
     /** Sends {@code submission} once. Afterward the session is outside a transaction, or closed. */
-    Reply sendSubmission(Submission submission) {
+    Reply sendSubmission(RequestSubmission submission) {
         return new SubmissionSender(session, setupStatements, submission, options.getSocketTimeout()).sendSubmission();
     }
 
@@ -63,7 +63,7 @@ final class HistoryConnection implements AutoCloseable {
      *
      * @param lateReplies receives the future reply of the old session
      */
-    Reply sendWithoutClosing(Submission submission, Collection<CompletableFuture<Reply>> lateReplies) {
+    Reply sendWithoutClosing(RequestSubmission submission, Collection<CompletableFuture<Reply>> lateReplies) {
         ClientSession oldSession = session;
         CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(
                 new SubmissionSender(oldSession, setupStatements, submission, options.getRetryTimeout())

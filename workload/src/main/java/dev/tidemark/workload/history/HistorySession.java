@@ -68,7 +68,7 @@ final class HistorySession implements AutoCloseable {
     /** One operation in flight. {@code lowerBound} advances as its transactions are recorded. */
     private final class Request {
         final Operation operation;
-        final Submission submission;
+        final RequestSubmission submission;
         final LockAttempts.@Nullable Attempt lockAttempt;
         final String id = takeId();
         final long sendNanos = System.nanoTime();
@@ -87,7 +87,7 @@ final class HistorySession implements AutoCloseable {
             }
             // A flushed pipeline has a session of its own.
             boolean hasId = recovery != Recovery.SESSION_LOOK_UP || operation.kind() == Kind.FLUSHED_PIPELINE;
-            submission = new Submission(
+            submission = new RequestSubmission(
                     operation,
                     hasId ? id : null,
                     options.hasFeature(Feature.TIMED_ID) && random.nextInt(4) > 0,

@@ -87,7 +87,7 @@ final class RequestAuditor implements AutoCloseable {
 
     /** O1, O2 and O5: a look-up repeats the first answer, or says {@code unknown} of a timed id that has expired. */
     private void lookUpRequest(ResolvedRequest request) throws SQLException {
-        Submission submission = request.submission();
+        RequestSubmission submission = request.submission();
         HistoryConnection connection = connectToGateway(run.database(), request);
         String id = requireNonNull(submission.requestId());
         int writeCount = submission.operation().getWriteCount();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dueNanos the value of {@link System#nanoTime} at which the next check is due
  */
 record ResolvedRequest(
-        Submission submission,
+        RequestSubmission submission,
         boolean atomicMode,
         List<Long> commitTimestamps,
         @Nullable Reply reply,

@@ -30,7 +30,7 @@ final class SubmissionSender {
 
     private final ClientSession session;
     private final List<String> setupStatements;
-    private final Submission submission;
+    private final RequestSubmission submission;
     private final Duration socketTimeout;
     private final List<ClientResult> results = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
@@ -38,7 +38,7 @@ final class SubmissionSender {
     private long commitNanos = HoldInterval.NONE.endNanos();
 
     SubmissionSender(
-            ClientSession session, List<String> setupStatements, Submission submission, Duration socketTimeout) {
+            ClientSession session, List<String> setupStatements, RequestSubmission submission, Duration socketTimeout) {
         this.session = session;
         this.setupStatements = setupStatements;
         this.submission = submission;

@@ -74,8 +74,8 @@ class ReferenceEngineTest {
     private HistoryEvent executeTransaction(HistoryConnection connection, List<Sql> statements) {
         Operation operation =
                 Operation.of(Operation.Kind.INTERACTIVE_COMMIT, PlannedTransaction.Type.DEPENDENT, statements);
-        Reply reply =
-                connection.sendSubmission(new Submission(operation, null, false, 0, timestamp % 4 == 0, Duration.ZERO));
+        Reply reply = connection.sendSubmission(
+                new RequestSubmission(operation, null, false, 0, timestamp % 4 == 0, Duration.ZERO));
         Response response = new Response.Commit(reply.results(), HoldInterval.NONE);
         if (reply.error() != null) {
             sqlStates.add(reply.getEnding());

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param commitDelay the wait before the commit of a transaction that is sent statement by statement. If it is zero, the
  *     last statement and COMMIT are one pipeline.
  */
-record Submission(
+record RequestSubmission(
         Operation operation,
         @Nullable String requestId,
         boolean isLocalId,
         long asOfTimestamp,
         boolean usesLiterals,
         Duration commitDelay) {
-    Submission replaceOperation(Operation other) {
-        return new Submission(other, requestId, isLocalId, asOfTimestamp, usesLiterals, Duration.ZERO);
+    RequestSubmission replaceOperation(Operation other) {
+        return new RequestSubmission(other, requestId, isLocalId, asOfTimestamp, usesLiterals, Duration.ZERO);
     }
 }
