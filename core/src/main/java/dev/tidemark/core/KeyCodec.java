@@ -26,6 +26,9 @@ public final class KeyCodec {
     private static final int NULL = 0xFE;
     private static final byte ABOVE_ALL_VALUES = (byte) 0xFF;
 
+    /** The length of the key of a UUID. */
+    private static final int MAX_PREFIX_BYTES = 17;
+
     private KeyCodec() {}
 
     /** Returns the key of one value. */
@@ -72,6 +75,28 @@ public final class KeyCodec {
     public static Bytes encodeTextPrefix(String prefix) {
         byte[] terminated = encode(prefix).getArray();
         return Bytes.wrap(Arrays.copyOf(terminated, terminated.length - 1));
+    }
+
+    /**
+     * Returns the length of the <em>prefix</em> of the first {@code length} bytes of {@code key}, or 0 if they end before it does. It is the
+     * first value, as far as that can be delimited without its type. All keys that start with a prefix have that same prefix. Stored
+     * Bloom filters depend on the result.
+     */
+    public static int measurePrefix(byte[] key, int length) {
+        int tag = length == 0 ? PRESENT : key[0] & 0xFF;
+        int integerByteCount = tag < INTEGER_ORIGIN ? INTEGER_ORIGIN - 1 - tag : tag - INTEGER_ORIGIN;
+        if (integerByteCount <= Long.BYTES) {
+            return integerByteCount < length ? integerByteCount + 1 : 0;
+        }
+        if (tag == NULL) {
+            return 1;
+        }
+        for (int index = 0; index < length; index++) {
+            if (key[index] == TERMINATOR || index + 1 == MAX_PREFIX_BYTES) {
+                return index + 1;
+            }
+        }
+        return 0;
     }
 
     public static void writeValue(ByteWriter writer, @Nullable Object value) {

@@ -11,7 +11,10 @@ public final class ValueCodec {
     private static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;
-    static final int LONG = 3;
+
+    /** The tag of an integer, whose payload is a signed varint. */
+    public static final int LONG = 3;
+
     private static final int STRING = 4;
     private static final int DOUBLE = 5;
     private static final int DECIMAL = 6;

@@ -13,9 +13,13 @@ public final class PhaseTimer {
 
     public void measurePhase(String name, long rowCount, Phase phase) throws Exception {
         System.gc();
+        addFigure(name, measureCpuNanos(phase) / rowCount);
+    }
+
+    public static long measureCpuNanos(Phase phase) throws Exception {
         Duration start = getCpuTime();
         phase.run();
-        addFigure(name, getCpuTime().minus(start).toNanos() / rowCount);
+        return getCpuTime().minus(start).toNanos();
     }
 
     public void addFigure(String name, long value) {

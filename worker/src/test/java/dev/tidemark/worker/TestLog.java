@@ -126,10 +126,17 @@ public final class TestLog implements LogFeed {
 
     /** Applies the entries that {@code replica} lacks, on the calling thread. */
     public void applyTo(PartitionReplica replica) {
-        for (LogEntry entry : listEntriesAfter(replica.getAppliedTimestamp())) {
+        applyTo(List.of(replica));
+    }
+
+    /** Applies each entry to all {@code replicas} in turn. They must have applied the same entries. */
+    public void applyTo(List<PartitionReplica> replicas) {
+        for (LogEntry entry : listEntriesAfter(replicas.getFirst().getAppliedTimestamp())) {
             List<ControlRecord> records = LogFormat.decodeControl(entry.control());
-            replica.startEntry(entry, records);
-            replica.finishEntry(entry, records);
+            for (PartitionReplica replica : replicas) {
+                replica.startEntry(entry, records);
+                replica.finishEntry(entry, records);
+            }
         }
     }
 

@@ -121,10 +121,12 @@ final class TableSet {
     @Nullable
     StoredTable resolveTable(int tableId) {
         State current = state;
-        if (tableId >= current.catalog().nextId()) {
-            return current.tables().get(tableId);
+        StoredTable table = current.tables().get(tableId);
+        if (table == null && tableId < current.catalog().nextId()) {
+            // This throws the error for a dropped table.
+            current.catalog().getTable(tableId);
         }
-        return current.tables().get(current.catalog().getTable(tableId).id());
+        return table;
     }
 
     /** Returns the table, or null if it has been dropped. The log never writes to a table before creating it. */

@@ -1,6 +1,11 @@
 package dev.tidemark.worker.read;
 
 import com.google.common.collect.Range;
+
+import org.jspecify.annotations.Nullable;
+
+import dev.tidemark.worker.store.ScanPrefix;
+
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.worker.table.DerivedKeys;
@@ -37,6 +42,11 @@ record KeyRange(Bytes lower, Bytes upper) {
 
     boolean contains(Bytes key) {
         return lower.compareTo(key) <= 0 && key.compareTo(upper) < 0;
+    }
+
+    @Nullable
+    ScanPrefix findPrefix() {
+        return ScanPrefix.findInRange(lower, upper);
     }
 
     boolean isEmpty() {

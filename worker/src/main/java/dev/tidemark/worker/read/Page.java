@@ -1,5 +1,15 @@
 package dev.tidemark.worker.read;
 
+import java.util.LinkedHashMap;
+
+import java.util.Map;
+
+import dev.tidemark.core.Bytes;
+
+import dev.tidemark.worker.store.ValueKind;
+
+import dev.tidemark.worker.store.Cursor;
+
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
@@ -36,6 +46,10 @@ final class Page {
     private final List<Update> updates = new ArrayList<>();
     private final List<Long> timestamps = new ArrayList<>();
     private @Nullable RowSelector storedSelector;
+
+    /** The sum of each group of the stored accumulation over the partitions so far, by its stored key. */
+    private final Map<Bytes, byte[]> storedGroups = new LinkedHashMap<>();
+
     private @Nullable Accumulator accumulator;
     private BitSet accumulatedColumns = new BitSet(0);
     private long accumulatorTimestamp;
@@ -130,19 +144,32 @@ final class Page {
 
     /** Adds a row of the stored accumulation if the read selects it. */
     void addAdditiveRow(Row row, long diff, int keyWidth) {
-        if (storedSelector == null) {
-            ReadSpec.StoredAccumulation stored =
-                    Objects.requireNonNull(ReadPathSelector.findStoredAccumulation(request.spec()));
-            storedSelector = RowSelector.compile(stored.condition(), stored.filter());
-        }
         scannedRowCount++;
-        if (storedSelector.matches(row)) {
+        if (getStoredSelector().matches(row)) {
             appendRow(diff == 1 ? row : AdditiveRows.multiply(row, diff, keyWidth), 1, 0);
         }
     }
 
+    /** Adds {@code entry} of the stored accumulation to its group if the read selects it. {@code checksCondition} is false if the path ensures it. */
+    void addStoredGroup(Cursor entry, ValueKind kind, boolean checksCondition) {
+        scannedRowCount++;
+        storedGroups.compute(Bytes.wrap(entry.copyKey()), (_, previous) -> {
+            byte[] value = Objects.requireNonNull(entry.copyValue());
+            if (previous == null) {
+                Row row = Row.wrapEncoded(value);
+                if (!(checksCondition ? getStoredSelector().matches(row) : getStoredSelector().matchesFilter(row))) {
+                    return null;
+                }
+            }
+            byte[] sum = kind.addDeltas(previous, value);
+            byteCount += measureEncoding(sum) - measureEncoding(previous);
+            return sum;
+        });
+    }
+
     WorkerProtocol.Rows buildResponse(List<WorkerProtocol.PartitionCursor> unfinished) {
         drainAccumulator();
+        storedGroups.values().forEach(group -> appendRow(Row.wrapEncoded(group), 1, 0));
         if (topRows != null) {
             topRows.listRows().forEach(row -> appendRow(row, 1, 0));
         }
@@ -159,6 +186,15 @@ final class Page {
         return (spec.filter() != null && LinearPlan.canFail(spec.filter()))
                 || (stored != null && stored.filter() != null && LinearPlan.canFail(stored.filter()))
                 || Iterables.any(expressions, LinearPlan::canFail);
+    }
+
+    private RowSelector getStoredSelector() {
+        if (storedSelector == null) {
+            ReadSpec.StoredAccumulation stored =
+                    Objects.requireNonNull(ReadPathSelector.findStoredAccumulation(request.spec()));
+            storedSelector = RowSelector.compile(stored.condition(), stored.filter());
+        }
+        return storedSelector;
     }
 
     private Row resizeRow(StoredTable table, Row row) {
@@ -224,14 +260,14 @@ final class Page {
         if (request.withTimestamps()) {
             timestamps.add(timestamp);
         }
-        byteCount += measureRow(row);
+        byteCount += measureEncoding(row.getEncoded());
     }
 
     private long measureTopRows() {
         return topRows == null ? 0 : Math.max(topRows.getSizeBytes(), (long) MIN_ROW_BYTES * topRows.getRowCount());
     }
 
-    private static int measureRow(Row row) {
-        return Math.max(MIN_ROW_BYTES, row.getEncoded().length);
+    private static int measureEncoding(byte @Nullable [] row) {
+        return row == null ? 0 : Math.max(MIN_ROW_BYTES, row.length);
     }
 }

@@ -168,7 +168,7 @@ final class ReadExecution {
         }
         needsLongSort = isInline
                 && !path.isPointLookUp()
-                && path.source().getKeyspace().getUnorderedKeyCount() > MAX_INLINE_SORTED_KEY_COUNT;
+                && path.source().getKeyspace().getUnorderedKeyCount(path.scansByPrefix()) > MAX_INLINE_SORTED_KEY_COUNT;
         if (needsLongSort) {
             return token;
         }

@@ -27,6 +27,9 @@ record ReadPath(
         boolean coversCondition,
         @Nullable OrderMatch order,
         boolean isRefined) {
+    /** The keys of more ranges often share blocks, which one scan for all of them decodes once. */
+    private static final int MAX_SEPARATE_SCAN_COUNT = 64;
+
     ReadPath(
             DeltaTarget source,
             List<KeyRange> ranges,
@@ -35,6 +38,15 @@ record ReadPath(
             @Nullable OrderMatch order) {
         this(source, ranges, isPointLookUp, coversCondition, order, false);
     }
+
+    /** Returns whether each range has a scan of its own, which omits the layers without its prefix. */
+    boolean scansByPrefix() {
+        return !ranges.isEmpty()
+                && ranges.size() <= MAX_SEPARATE_SCAN_COUNT
+                && (order == null || !(order.isDescending() || order.needsSkipScan()))
+                && ranges.getFirst().findPrefix() != null;
+    }
+
     /** Returns this path through the same table, index or accumulation of another partition. */
     ReadPath replaceSource(DeltaTarget newSource) {
         return new ReadPath(newSource, ranges, isPointLookUp, coversCondition, order, isRefined);

@@ -33,6 +33,9 @@ final class ReadPathSelector {
     /** The path through each source, by its id, in the first partition that considered it. */
     private final Int2ObjectMap<ReadPath> paths = new Int2ObjectArrayMap<>();
 
+    /** The path that an earlier partition has chosen, if it is through an index. The others do not compare their sources again. */
+    private @Nullable ReadPath indexPath;
+
     ReadPathSelector(ReadSpec spec, int partitionCount) {
         this.spec = spec;
         this.partitionCount = partitionCount;
@@ -57,32 +60,54 @@ final class ReadPathSelector {
             return new ReadPath(
                     table, createPrefixRanges(listPartitionKeys(equal.keys(), partition)), true, true, null);
         }
+        if (stored != null
+                && findSource(table, stored.accumulationId()) instanceof LocalAggregate aggregate
+                && isUsable(aggregate, firstTimestamp, lastTimestamp, token)
+                && !aggregate.hasOversizedRows(lastTimestamp)
+                && (firstTimestamp == lastTimestamp || !aggregate.hasOversizedRows(firstTimestamp))) {
+            KeyCondition condition = stored.condition();
+            return paths.computeIfAbsent(aggregate.getId(), _ -> createAggregatePath(aggregate, condition))
+                    .replaceSource(aggregate);
+        }
+        if (indexPath != null
+                && findSource(table, indexPath.source().getId()) instanceof SecondaryIndex index
+                && isUsable(index, firstTimestamp, lastTimestamp, token)) {
+            return indexPath.replaceSource(index);
+        }
         ReadPath best = null;
         for (DeltaTarget source : table.getReadSources()) {
-            Coverage coverage = source.getKeyspace().getCoverage();
-            if ((source instanceof SecondaryIndex index && !holdsSelectedRows(index))
-                    || !coverage.contains(firstTimestamp)
-                    || !coverage.contains(lastTimestamp)
-                    || (token != null && token.keyspaceId() != source.getId())) {
-                continue;
-            }
-            if (!(source instanceof LocalAggregate aggregate)) {
+            if (!(source instanceof LocalAggregate)
+                    && (!(source instanceof SecondaryIndex index) || holdsSelectedRows(index))
+                    && isUsable(source, firstTimestamp, lastTimestamp, token)) {
                 ReadPath candidate = paths.computeIfAbsent(source.getId(), _ -> createRowPath(definition, source));
                 best = best == null || getRank(candidate) > getRank(best) ? candidate.replaceSource(source) : best;
-            } else if (stored != null
-                    && stored.accumulationId() == aggregate.getId()
-                    && !aggregate.hasOversizedRows(lastTimestamp)
-                    && (firstTimestamp == lastTimestamp || !aggregate.hasOversizedRows(firstTimestamp))) {
-                KeyCondition condition = stored.condition();
-                return paths.computeIfAbsent(source.getId(), _ -> createAggregatePath(aggregate, condition))
-                        .replaceSource(source);
             }
+        }
+        if (token == null && best != null && best.source() instanceof SecondaryIndex) {
+            indexPath = best;
         }
         return best;
     }
 
     private boolean holdsSelectedRows(SecondaryIndex index) {
         return index.selector() == null || index.definition().coversRows(LinearPlan.listSafeConjuncts(spec.filter()));
+    }
+
+    private static @Nullable DeltaTarget findSource(StoredTable table, int id) {
+        for (DeltaTarget source : table.getReadSources()) {
+            if (source.getId() == id) {
+                return source;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isUsable(
+            DeltaTarget source, long firstTimestamp, long lastTimestamp, @Nullable PageToken token) {
+        Coverage coverage = source.getKeyspace().getCoverage();
+        return coverage.contains(firstTimestamp)
+                && coverage.contains(lastTimestamp)
+                && (token == null || token.keyspaceId() == source.getId());
     }
 
     private ReadPath createRowPath(TableDefinition table, DeltaTarget source) {

@@ -1,5 +1,8 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.worker.store.Keyspace;
+
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -53,7 +56,15 @@ final class SnapshotReader {
         if (path.order() != null && path.order().isDescending()) {
             return readRanges(token, true, this::scanDescending);
         }
-        try (RangeScan scan = path.source().getKeyspace().openScan(timestamp)) {
+        Keyspace keyspace = path.source().getKeyspace();
+        if (path.scansByPrefix()) {
+            return readRanges(token, false, (remaining, range) -> {
+                try (RangeScan scan = keyspace.openScan(timestamp, range.findPrefix())) {
+                    return scanAscending(scan, remaining, range);
+                }
+            });
+        }
+        try (RangeScan scan = keyspace.openScan(timestamp)) {
             return readRanges(token, false, (remaining, range) -> scanAscending(scan, remaining, range));
         }
     }
@@ -136,6 +147,10 @@ final class SnapshotReader {
     }
 
     private boolean addEntry(Cursor entry, KeyRange range) {
+        if (path.source() instanceof LocalAggregate aggregate) {
+            page.addStoredGroup(entry, aggregate.getKeyspace().getOptions().kind(), !path.coversCondition());
+            return true;
+        }
         byte[] indexedKey = path.source() instanceof SecondaryIndex ? SecondaryIndex.getPrimaryKey(entry) : null;
         int previousRowCount = page.getRowCount();
         boolean hasMore = indexedKey != null
@@ -168,10 +183,6 @@ final class SnapshotReader {
      * @param isOrdered whether all rows that the scan reaches later sort after this one, so that it counts toward a limit
      */
     private boolean addRow(byte[] encoded, KeyRange range, boolean isOrdered) {
-        if (path.source() instanceof LocalAggregate aggregate) {
-            page.addAdditiveRow(Row.wrapEncoded(encoded), 1, aggregate.getKeyWidth());
-            return true;
-        }
         Row row = table.decodeRow(encoded);
         OrderMatch order = path.order();
         if (order != null

@@ -20,7 +20,7 @@ public final class DeltaRuns {
 
     private static Run write(RunDirectory directory, Cursor deltas, KeyspaceOptions options, long maxEntryCount) {
         boolean hasDiffLists = options.kind() instanceof ValueKind.Replacing;
-        try (RunWriter writer = new RunWriter(directory, options.getBloomKeyCount(maxEntryCount))) {
+        try (RunWriter writer = new RunWriter(directory, options.createFilter(maxEntryCount))) {
             for (boolean found = deltas.seek(Cursor.NO_BYTES); found; found = deltas.next()) {
                 writer.append(deltas, 0);
                 if (hasDiffLists && DiffList.sumDiffs(deltas.readValue()) < 0) {

@@ -20,6 +20,9 @@ final class KeySkipList {
 
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_HEIGHT = 12;
+
+    /** A radix sort clears thousands of counters for each digit. */
+    private static final int MIN_RADIX_SORTED_KEY_COUNT = 256;
     /** One key in 64 is linked at this level. */
     private static final int EARLIER_KEY_LEVEL = 3;
 
@@ -156,15 +159,24 @@ final class KeySkipList {
         for (; version != VersionBuffer.NONE; version = versions.getNewestVersion(sortedKeyCount + missing.size())) {
             missing.add(version);
         }
-        long[] prefixes = missing.intStream().mapToLong(versions::getKeyPrefix).toArray();
-        int[] order = IntStream.range(0, prefixes.length).toArray();
-        IntArrays.mergeSort(
-                order,
-                (left, right) -> prefixes[left] != prefixes[right]
-                        ? Long.compareUnsigned(prefixes[left], prefixes[right])
-                        : versions.compareKeys(missing.getInt(left), missing.getInt(right)));
-        Arrays.setAll(order, position -> missing.getInt(order[position]));
-        return order;
+        int[] sorted = missing.toIntArray();
+        if (sorted.length < MIN_RADIX_SORTED_KEY_COUNT) {
+            IntArrays.mergeSort(sorted, versions::compareKeys);
+            return sorted;
+        }
+        long[] prefixes = new long[sorted.length];
+        Arrays.setAll(prefixes, index -> versions.getKeyPrefix(sorted[index]));
+        int[] order = PrefixSort.sortPrefixes(prefixes, prefixes.length);
+        Arrays.setAll(sorted, position -> missing.getInt(order[position]));
+        for (int start = 0, end = 1; start < sorted.length; start = end++) {
+            while (end < sorted.length && prefixes[end] == prefixes[start]) {
+                end++;
+            }
+            if (end - start > 1) {
+                IntArrays.quickSort(sorted, start, end, versions::compareKeys);
+            }
+        }
+        return sorted;
     }
 
     /** Returns the first node at or after {@code key}, and stores its predecessor at each level in {@code path}. */

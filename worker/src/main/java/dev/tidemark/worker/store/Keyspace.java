@@ -39,6 +39,9 @@ public final class Keyspace {
     /** The rows of the table, if this is one of its indexes. */
     private volatile @Nullable Keyspace indexedRows;
 
+    /** It is replaced whenever the sum of the immutable layers changes. */
+    private volatile LayerSummary summary;
+
     private volatile Coverage coverage;
     private volatile boolean dropped;
     private volatile long rebuildRoomBytes = Long.MAX_VALUE;
@@ -64,6 +67,7 @@ public final class Keyspace {
         this.options = options;
         this.coverage = Coverage.startAt(completeSince);
         this.memtable = new Memtable(options.servesLookUps());
+        this.summary = new LayerSummary(directory, memtable);
         this.layers =
                 Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
     }
@@ -148,9 +152,22 @@ public final class Keyspace {
     }
 
     public RangeScan openScan(long timestamp) {
-        scanCosts.recordScan();
-        boolean tracksDeletions = options.kind() instanceof ValueKind.Replacing;
-        return new RangeScan(openSnapshot(timestamp), tracksDeletions ? deletedRanges : null);
+        return openScan(timestamp, null);
+    }
+
+    /** Returns a scan for ranges whose keys all have {@code prefix}, or for any ranges if that is null. */
+    public RangeScan openScan(long timestamp, @Nullable ScanPrefix prefix) {
+        boolean isAdditive = options.kind() instanceof ValueKind.Additive;
+        DeletionMask mask = createMask(timestamp);
+        List<Layer> scanned = isAdditive ? summary.findLayers(timestamp) : null;
+        if (scanned == null) {
+            scanned = layers;
+            scanCosts.recordScan();
+        }
+        if (prefix != null) {
+            ((Memtable) scanned.getFirst()).recordPrefixScan();
+        }
+        return new RangeScan(new Snapshot(scanned, options.kind(), timestamp, prefix).applyMask(mask), isAdditive ? null : deletedRanges);
     }
 
     /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. */
@@ -162,9 +179,14 @@ public final class Keyspace {
 
     /** Returns an estimate of the number of keys that the next scan has to sort before it starts. */
     public int getUnorderedKeyCount() {
+        return getUnorderedKeyCount(false);
+    }
+
+    /** {@code hasPrefix} tells whether that scan has a {@link ScanPrefix}. */
+    public int getUnorderedKeyCount(boolean hasPrefix) {
         int keyCount = 0;
-        for (Layer layer : layers) {
-            keyCount += layer instanceof Memtable recent ? recent.getUnorderedKeyCount() : 0;
+        for (Layer layer : options.servesLookUps() ? layers : List.<Layer>of()) {
+            keyCount += layer instanceof Memtable recent ? recent.getUnorderedKeyCount(hasPrefix) : 0;
         }
         return keyCount;
     }
@@ -180,6 +202,11 @@ public final class Keyspace {
         put(key, timestamp, options.kind().addDeltas(previous == null ? null : previous.copyValue(), additiveRow));
     }
 
+    /** Lets the cache misses of the writes of {@code keys}, which follow, overlap. Apply thread only. */
+    public void prefetchKeys(List<byte[]> keys) {
+        memtable.prefetchKeys(keys);
+    }
+
     /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
     public @Nullable Cursor findUnsealedVersion(byte[] key) {
         Cursor version = memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
@@ -193,10 +220,11 @@ public final class Keyspace {
 
     /** Returns the heap that the writable and the sealed memtables occupy. */
     public long getMemtableBytes() {
-        return layers.stream()
-                .filter(Memtable.class::isInstance)
-                .mapToLong(Layer::getByteCount)
-                .sum();
+        long byteCount = 0;
+        for (Layer layer : layers) {
+            byteCount += layer instanceof Memtable ? layer.getByteCount() : 0;
+        }
+        return byteCount;
     }
 
     /** Estimates the size of the stored layers once all deleted rows are discarded. */
@@ -225,6 +253,7 @@ public final class Keyspace {
         int replacedCount = memtable.getEntryCount() == 0 ? 1 : 0;
         memtable = memtable.createSuccessor();
         spliceLayers(0, replacedCount, List.of(memtable));
+        resetSummary();
         return layers.subList(1, layers.size());
     }
 
@@ -308,6 +337,9 @@ public final class Keyspace {
             return null;
         }
         discardUnreadableRuns(horizon);
+        if (summary.tryStartBuild(layers.subList(1, layers.size()))) {
+            return createSummaryBuild(summary, layers.subList(1, layers.size()));
+        }
         if (coverage.getCompleteSince() != Coverage.NONE) {
             deletions = deletions.removePurged(layers, horizon.since());
         }
@@ -336,6 +368,7 @@ public final class Keyspace {
     /** Releases all runs. Readers that already hold a pin can finish. */
     public synchronized void drop() {
         dropped = true;
+        summary.release();
         layers.forEach(layer -> directory.releaseRuns(layer.getRuns()));
     }
 
@@ -425,7 +458,22 @@ public final class Keyspace {
             directory.releaseRuns(deltaRuns);
         } else if (!deltaRuns.isEmpty()) {
             spliceLayers(index, index, List.of(new DeltaLayer(deltaRuns, options, timestamp)));
+            resetSummary();
         }
+    }
+
+    private void resetSummary() {
+        summary.release();
+        summary = new LayerSummary(directory, memtable);
+    }
+
+    private Compaction createSummaryBuild(LayerSummary target, List<Layer> inputs) {
+        RetainedLayers retained = Objects.requireNonNull(retainLayers());
+        return new Compaction(0, _ -> {
+            try (retained) {
+                target.buildSums(inputs, options.kind());
+            }
+        });
     }
 
     private boolean hasMoreLayersThan(int layerCount) {

@@ -3,7 +3,8 @@ package dev.tidemark.worker.store;
 /**
  * The fixed properties of a keyspace.
  *
- * @param servesLookUps whether look-ups of whole keys are frequent enough to pay for Bloom filters and hash tables
+ * @param servesLookUps whether look-ups of whole keys are frequent enough to pay for Bloom filters and hash tables of them.
+ *     Otherwise the filters hold each {@link ScanPrefix}.
  */
 public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention retention) {
     /** Which versions a keyspace may discard. */
@@ -22,7 +23,9 @@ public record KeyspaceOptions(ValueKind kind, boolean servesLookUps, Retention r
         return retention == Retention.TIME_ORDERED;
     }
 
-    long getBloomKeyCount(long entryCount) {
-        return servesLookUps ? entryCount : 0;
+    /** Returns the builder of the filter of a run with at most {@code maxKeyCount} keys. */
+    FilterBuilder createFilter(long maxKeyCount) {
+        FilterBuilder.Kind scanKind = isTimeOrdered() ? FilterBuilder.Kind.NONE : FilterBuilder.Kind.PREFIXES;
+        return new FilterBuilder(servesLookUps ? FilterBuilder.Kind.KEYS : scanKind, maxKeyCount);
     }
 }

@@ -31,6 +31,16 @@ public sealed interface Layer permits Memtable, RunLayer, DeltaLayer {
     /** Returns a cursor over at least the versions that a read at or after {@code oldestTimestamp} can see. */
     Cursor openCursor(long oldestTimestamp);
 
+    /** Returns false only if no key of the layer has {@code prefix}. */
+    default boolean mightContainPrefix(ScanPrefix prefix) {
+        for (Run run : getRuns()) {
+            if (run.mightContainPrefix(prefix)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * Returns a cursor at the version of {@code key} that is visible at {@code timestamp}, or null if the layer has none.
      *

@@ -39,7 +39,7 @@ final class LayerMerger {
     /** Merges {@code inputs}, newest first. Tombstones can be discarded only if no older layer exists. */
     RunLayer mergeLayers(List<Layer> inputs, boolean includesOldestLayer) {
         long entryCount = inputs.stream().mapToLong(Layer::getEntryCount).sum();
-        try (LayerWriter writer = new LayerWriter(directory, options.getBloomKeyCount(entryCount))) {
+        try (LayerWriter writer = new LayerWriter(directory, options.createFilter(entryCount))) {
             writeVersions(inputs, includesOldestLayer || options.kind() instanceof ValueKind.Additive, writer);
             long minTimestamp = Math.max(inputs.getLast().getMinTimestamp(), expiryTimestamp);
             long purgeTimestamp = inputs.stream()
@@ -51,8 +51,8 @@ final class LayerMerger {
 
     /** Returns a copy of {@code layer} without the versions after {@code lastTimestamp}. */
     static RunLayer copyVersionsUpTo(RunDirectory directory, RunLayer layer, long lastTimestamp) {
-        boolean hasBloomFilter = layer.newest().getSummary().bloomWordCount() > 0;
-        try (LayerWriter writer = new LayerWriter(directory, hasBloomFilter ? layer.getEntryCount() : 0)) {
+        FilterBuilder filter = new FilterBuilder(layer.newest().getFilterKind(), layer.getEntryCount());
+        try (LayerWriter writer = new LayerWriter(directory, filter)) {
             Cursor versions = layer.openCursor(0);
             for (boolean found = versions.seek(Cursor.NO_BYTES); found; found = versions.next()) {
                 if (versions.timestamp <= lastTimestamp) {
@@ -110,9 +110,9 @@ final class LayerMerger {
         private final RunWriter newest;
         private @Nullable RunWriter superseded;
 
-        LayerWriter(RunDirectory directory, long bloomKeyCount) {
+        LayerWriter(RunDirectory directory, FilterBuilder filter) {
             this.directory = directory;
-            this.newest = new RunWriter(directory, bloomKeyCount);
+            this.newest = new RunWriter(directory, filter);
         }
 
         void appendEntry(Cursor entry, long timestamp) {
@@ -121,7 +121,7 @@ final class LayerMerger {
                 return;
             }
             if (superseded == null) {
-                superseded = new RunWriter(directory, 0);
+                superseded = new RunWriter(directory, new FilterBuilder(FilterBuilder.Kind.NONE, 0));
             }
             superseded.append(entry, timestamp);
         }

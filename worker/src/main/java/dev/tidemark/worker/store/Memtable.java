@@ -1,5 +1,7 @@
 package dev.tidemark.worker.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable implements Layer {
     private static final int MAX_EXAMINED_INSERTION_COUNT = 1024;
 
+    /** The cache lines of more keys would evict each other. */
+    private static final int MAX_PREFETCHED_KEY_COUNT = 2048;
+
     private final VersionBuffer versions;
     private final KeySkipList orderedKeys;
     private final @Nullable VersionHashTable hashTable;
+    private final @Nullable PrefixTable prefixTable;
+    private volatile boolean hasPrefixScans;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
     private volatile long minTimestamp = Long.MAX_VALUE;
     // A reader learns from a volatile timestamp that the versions it needs are complete, which also publishes these.
     private long maxTimestamp;
@@ -23,18 +35,38 @@ public final class Memtable implements Layer {
     private volatile boolean isOrderedByTime = true;
 
     Memtable(boolean hasHashTable) {
-        this(hasHashTable, 0, 0);
+        this(hasHashTable, false, 0, 0);
     }
 
-    private Memtable(boolean hasHashTable, int expectedByteCount, int expectedKeyCount) {
+    private Memtable(boolean hasHashTable, boolean hasPrefixTable, int expectedByteCount, int expectedKeyCount) {
+        prefixTable = hasPrefixTable ? new PrefixTable() : null;
         versions = new VersionBuffer(expectedByteCount);
         orderedKeys = new KeySkipList(versions);
         hashTable = hasHashTable ? new VersionHashTable(versions, expectedKeyCount) : null;
     }
 
-    /** Returns an empty memtable with half of this one's size, so that it rarely copies its arrays and does not start full. */
+    static Memtable createForPrefixScans() {
+        return new Memtable(false, true, 0, 0);
+    }
+
+    /**
+     * Returns an empty memtable with half of this one's size, so that it rarely copies its arrays and does not start full. It indexes
+     * its prefixes if this one was scanned by prefix.
+     */
     Memtable createSuccessor() {
-        return new Memtable(hashTable != null, versions.getByteCount() / 2, versions.getKeyCount() / 2);
+        return new Memtable(hashTable != null, hasPrefixScans, versions.getByteCount() / 2, versions.getKeyCount() / 2);
+    }
+
+    /** See {@link Keyspace#prefetchKeys}. */
+    void prefetchKeys(List<byte[]> keys) {
+        if (hashTable != null && keys.size() > 1) {
+            long[] keyHashes = new long[Math.min(keys.size(), MAX_PREFETCHED_KEY_COUNT)];
+            for (int index = 0; index < keyHashes.length; index++) {
+                byte[] key = keys.get(index);
+                keyHashes[index] = Keys.getHash(key, key.length);
+            }
+            prefetchedSum = hashTable.prefetchVersions(keyHashes);
+        }
     }
 
     /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. */
@@ -42,6 +74,7 @@ public final class Memtable implements Layer {
         if (timestamp < maxTimestamp) {
             isOrderedByTime = false;
         }
+        int newKeyIndex = versions.getKeyCount();
         if (hashTable != null) {
             long keyHash = Keys.getHash(key, key.length);
             int previous = hashTable.findVersion(key, keyHash);
@@ -52,6 +85,9 @@ public final class Memtable implements Layer {
             if (previous == VersionBuffer.NONE) {
                 orderedKeys.insertKey(version);
             }
+        }
+        if (prefixTable != null && versions.getKeyCount() > newKeyIndex) {
+            prefixTable.addKey(key, newKeyIndex);
         }
         if (timestamp < minTimestamp) {
             minTimestamp = timestamp;
@@ -74,7 +110,8 @@ public final class Memtable implements Layer {
     public long getByteCount() {
         return versions.getHeapBytes()
                 + orderedKeys.getByteCount()
-                + (hashTable == null ? 0 : hashTable.getByteCount());
+                + (hashTable == null ? 0 : hashTable.getByteCount())
+                + (prefixTable == null ? 0 : prefixTable.getByteCount());
     }
 
     @Override
@@ -98,28 +135,62 @@ public final class Memtable implements Layer {
     }
 
     @Override
+    public boolean mightContainPrefix(ScanPrefix prefix) {
+        return prefixTable == null || prefixTable.findLastKeyIndex(prefix) != PrefixTable.NONE;
+    }
+
+    /** Returns a cursor over at least the keys with {@code prefix}. */
+    Cursor openPrefixCursor(ScanPrefix prefix) {
+        int keyIndex = prefixTable == null ? PrefixTable.NONE : prefixTable.findLastKeyIndex(prefix);
+        if (prefixTable == null
+                || keyIndex == PrefixTable.NONE
+                || prefixTable.getChainLength(keyIndex) > PrefixTable.MAX_SHORT_CHAIN_LENGTH) {
+            return openOrderedCursor();
+        }
+        int[] newestVersions = new int[prefixTable.getChainLength(keyIndex)];
+        for (int index = newestVersions.length - 1; index >= 0; index--) {
+            newestVersions[index] = versions.getNewestVersion(keyIndex);
+            keyIndex = prefixTable.getPreviousKeyIndex(keyIndex);
+        }
+        IntArrays.mergeSort(newestVersions, versions::compareKeys);
+        return new ChainCursor(newestVersions);
+    }
+
+    /** Makes the successor index its prefixes. Any thread may call it. */
+    void recordPrefixScan() {
+        if (!hasPrefixScans) {
+            hasPrefixScans = true;
+        }
+    }
+
+    int getKeyCount() {
+        return versions.getKeyCount();
+    }
+
+    @Override
     public @Nullable Cursor findVersion(byte[] key, long keyHash, long timestamp, @Nullable Cursor previousCursor) {
         if (hashTable == null) {
-            Cursor cursor = previousCursor != null ? previousCursor : new VersionCursor();
+            Cursor cursor = previousCursor != null ? previousCursor : new OrderedCursor();
             return cursor.seekVersion(key, timestamp) ? cursor : null;
         }
         int version = versions.findVisibleVersion(hashTable.findVersion(key, keyHash), timestamp);
         if (version == VersionBuffer.NONE) {
             return null;
         }
-        Cursor cursor = previousCursor != null ? previousCursor : new VersionCursor();
+        Cursor cursor = previousCursor != null ? previousCursor : new OrderedCursor();
         versions.loadVersion(version, cursor);
         return cursor;
     }
 
     /** Returns an estimate of the number of keys that the next cursor has to sort. */
-    int getUnorderedKeyCount() {
-        return hashTable == null ? 0 : orderedKeys.getMissingKeyCount();
+    int getUnorderedKeyCount(boolean hasPrefix) {
+        boolean readsChain = hasPrefix && prefixTable != null && !prefixTable.hasLongChain();
+        return hashTable == null || readsChain ? 0 : orderedKeys.getMissingKeyCount();
     }
 
     /** Returns a key some dozens of keys before {@code upperKey}, or null if few keys precede it. */
     byte @Nullable [] findEarlierKey(byte[] upperKey) {
-        VersionCursor cursor = openOrderedCursor();
+        OrderedCursor cursor = openOrderedCursor();
         return cursor.moveToNode(orderedKeys.findEarlierNode(upperKey)) ? cursor.copyKey() : null;
     }
 
@@ -130,7 +201,7 @@ public final class Memtable implements Layer {
 
     /** Does the same as {@link Snapshot#findFirstInsertion} for this layer. It gives up past a few insertions. */
     byte[] findFirstInsertion(long afterTimestamp, byte[] lowerKey, byte[] upperKey) {
-        VersionCursor cursor = new VersionCursor();
+        OrderedCursor cursor = new OrderedCursor();
         byte[] firstKey = upperKey;
         int version = versions.getLastInsertion();
         for (int count = 0; version != VersionBuffer.NONE; version = versions.getPreviousInsertion(version)) {
@@ -148,29 +219,53 @@ public final class Memtable implements Layer {
         return isOrderedByTime ? firstKey : lowerKey;
     }
 
-    private VersionCursor openOrderedCursor() {
-        VersionCursor cursor = new VersionCursor();
+    private OrderedCursor openOrderedCursor() {
+        OrderedCursor cursor = new OrderedCursor();
         if (hashTable != null) {
             orderedKeys.insertMissingKeys(cursor);
         }
         return cursor;
     }
 
-    private final class VersionCursor extends Cursor {
-        private int node;
+    /** Visits all versions of the keys that a subclass lists. */
+    private abstract class VersionCursor extends Cursor {
         private int version;
 
+        /** Moves to the newest version of the first key that is at least the target. */
+        abstract boolean seekKey(byte[] targetKey, int targetLength);
+
         @Override
-        boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
-            return moveToNode(orderedKeys.findNode(targetKey, targetLength))
+        abstract boolean nextKey();
+
+        @Override
+        final boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
+            return seekKey(targetKey, targetLength)
                     && (compareEntry(targetKey, targetLength, targetTimestamp) >= 0
                             || moveToVersion(versions.findVisibleVersion(version, targetTimestamp))
                             || nextKey());
         }
 
         @Override
-        public boolean next() {
+        public final boolean next() {
             return moveToVersion(versions.getPreviousVersion(version)) || nextKey();
+        }
+
+        final boolean moveToVersion(int newVersion) {
+            if (newVersion == VersionBuffer.NONE) {
+                return false;
+            }
+            version = newVersion;
+            versions.loadVersion(version, this);
+            return true;
+        }
+    }
+
+    private final class OrderedCursor extends VersionCursor {
+        private int node;
+
+        @Override
+        boolean seekKey(byte[] targetKey, int targetLength) {
+            return moveToNode(orderedKeys.findNode(targetKey, targetLength));
         }
 
         @Override
@@ -182,14 +277,31 @@ public final class Memtable implements Layer {
             node = newNode;
             return node != KeySkipList.NONE && moveToVersion(orderedKeys.getNewestVersion(node));
         }
+    }
 
-        private boolean moveToVersion(int newVersion) {
-            if (newVersion == VersionBuffer.NONE) {
-                return false;
+    private final class ChainCursor extends VersionCursor {
+        /** One for each key, in the order of the keys. */
+        private final int[] newestVersions;
+
+        private int position;
+
+        ChainCursor(int[] newestVersions) {
+            this.newestVersions = newestVersions;
+        }
+
+        @Override
+        boolean seekKey(byte[] targetKey, int targetLength) {
+            position = 0;
+            while (position < newestVersions.length
+                    && versions.compareKey(newestVersions[position], targetKey, targetLength) < 0) {
+                position++;
             }
-            version = newVersion;
-            versions.loadVersion(version, this);
-            return true;
+            return position < newestVersions.length && moveToVersion(newestVersions[position]);
+        }
+
+        @Override
+        boolean nextKey() {
+            return ++position < newestVersions.length && moveToVersion(newestVersions[position]);
         }
     }
 }

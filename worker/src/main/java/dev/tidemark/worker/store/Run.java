@@ -1,5 +1,9 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.ClusterVersion;
+
+import dev.tidemark.core.codec.Since;
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Checksums;
@@ -26,9 +30,12 @@ import java.util.function.BooleanSupplier;
  * </pre>
  */
 public final class Run {
-    static final int FORMAT_VERSION = 2;
+    /** Version 3 added the filter of prefixes. */
+    static final int FORMAT_VERSION = 3;
+
     static final Codec<Summary> SUMMARY_CODEC = Codec.of(Summary.class);
 
+    private static final int MIN_FORMAT_VERSION = 2;
     private static final int TRAILER_BYTES = Long.BYTES + 3 * Integer.BYTES;
 
     /** The summary of every open run is on the heap, so it keeps only this much of a key. */
@@ -42,6 +49,7 @@ public final class Run {
     private final int bloomStartIndex;
     // Copies from the summary, which save a look-up its cache misses.
     private final int bloomWordCount;
+    private final int prefixWordCount;
     private final long firstKeyPrefix;
     private final long lastKeyPrefix;
 
@@ -52,10 +60,11 @@ public final class Run {
     /**
      * The statistics of a run.
      *
-     *  @param bloomWordCount 0 if the run has no Bloom filter
+     * @param bloomWordCount the size of the Bloom filter if it holds whole keys, and otherwise 0
+     * @param prefixWordCount its size if it holds each {@link ScanPrefix} instead, and otherwise 0
      */
     public record Summary(
-            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey) {
+            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey, @Since(ClusterVersion.V0_5) int prefixWordCount) {
         private Summary truncateKeys() {
             return new Summary(
                     entryCount,
@@ -63,7 +72,7 @@ public final class Run {
                     blockCount,
                     bloomWordCount,
                     truncateKey(firstKey),
-                    truncateKey(lastKey));
+                    truncateKey(lastKey), prefixWordCount);
         }
 
         private static Bytes truncateKey(Bytes key) {
@@ -90,13 +99,14 @@ public final class Run {
         verified.copyBytes(trailerPosition, trailer.array(), 0, trailer.capacity());
         int version = trailer.getInt(Long.BYTES + Integer.BYTES);
         Verify.verify(
-                version == FORMAT_VERSION, "%s has format version %s; expected %s", file, version, FORMAT_VERSION);
+                version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION, "%s has format version %s; expected %s to %s", file, version, MIN_FORMAT_VERSION, FORMAT_VERSION);
         byte[] encodedSummary = new byte[trailer.getInt(Long.BYTES)];
         verified.copyBytes(trailerPosition - encodedSummary.length, encodedSummary, 0, encodedSummary.length);
         summary = SUMMARY_CODEC.decode(encodedSummary).truncateKeys();
         blockIndex = new BlockIndex(metadata, indexOffset, summary.blockCount());
         bloomStartIndex = summary.blockCount() * BlockIndex.ENTRY_WORD_COUNT;
         bloomWordCount = summary.bloomWordCount();
+        prefixWordCount = summary.prefixWordCount();
         firstKeyPrefix = summary.blockCount() == 0 ? 0 : blockIndex.getPrefix(0);
         lastKeyPrefix = Keys.getPrefix(
                 summary.lastKey().getArray(), 0, summary.lastKey().getLength());
@@ -198,12 +208,18 @@ public final class Run {
                 || isAfterLastKey(key, key.length)) {
             return false;
         }
-        if (bloomWordCount == 0) {
-            return true;
+        return mightContainHash(keyHash, bloomWordCount);
+    }
+
+    boolean mightContainPrefix(ScanPrefix prefix) {
+        return mightContainHash(prefix.hash(), prefixWordCount);
+    }
+
+    FilterBuilder.Kind getFilterKind() {
+        if (prefixWordCount > 0) {
+            return FilterBuilder.Kind.PREFIXES;
         }
-        int wordIndex = bloomStartIndex + BloomFilter.getWordIndex(keyHash, bloomWordCount);
-        long mask = BloomFilter.getMask(keyHash);
-        return (metadata.getWord(wordIndex) & mask) == mask;
+        return bloomWordCount > 0 ? FilterBuilder.Kind.KEYS : FilterBuilder.Kind.NONE;
     }
 
     /** Returns true for every key if the run is empty. It may return false for a key that starts like a long last key. */
@@ -248,6 +264,12 @@ public final class Run {
     /** Verifies the entries of {@code block} and returns them without a copy. */
     LargeBlock mapBlock(int block) {
         return new LargeBlock(file, contents, blockIndex.getOffset(block), getBlockLength(block));
+    }
+
+    private boolean mightContainHash(long hash, int wordCount) {
+        long mask = BloomFilter.getMask(hash);
+        return wordCount == 0
+                || (metadata.getWord(bloomStartIndex + BloomFilter.getWordIndex(hash, wordCount)) & mask) == mask;
     }
 
     private void checkIntegrity(boolean condition, String problem) {

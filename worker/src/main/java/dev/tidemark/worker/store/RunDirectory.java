@@ -243,14 +243,26 @@ public final class RunDirectory implements AutoCloseable {
     @Nullable
     Run tryCreateHeapRun(long id, ByteWriter contents) {
         int length = contents.getLength();
-        if (heapBytes.addAndGet(length) > maxHeapBytes.getAsLong()) {
-            heapBytes.addAndGet(-length);
+        if (!tryReserveHeap(length)) {
             return null;
         }
-        var heap = new RunContents.Heap(contents.toByteArray(), () -> heapBytes.addAndGet(-length));
+        var heap = new RunContents.Heap(contents.toByteArray(), () -> releaseHeap(length));
         Run run = new Run(id, getFile(id), heap);
         runs.put(id, run);
         return run.retain();
+    }
+
+    /** Counts {@code byteCount} toward the limit of the runs on the heap, unless that would exceed it. */
+    boolean tryReserveHeap(long byteCount) {
+        if (heapBytes.addAndGet(byteCount) > maxHeapBytes.getAsLong()) {
+            releaseHeap(byteCount);
+            return false;
+        }
+        return true;
+    }
+
+    void releaseHeap(long byteCount) {
+        heapBytes.addAndGet(-byteCount);
     }
 
     long allocateId() {

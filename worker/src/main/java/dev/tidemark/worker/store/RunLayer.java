@@ -55,6 +55,11 @@ public record RunLayer(Run newest, @Nullable Run superseded, long minTimestamp, 
     }
 
     @Override
+    public boolean mightContainPrefix(ScanPrefix prefix) {
+        return newest.mightContainPrefix(prefix);
+    }
+
+    @Override
     public @Nullable Cursor findVersion(byte[] key, long keyHash, long timestamp, @Nullable Cursor previousCursor) {
         RunCursor reused =
                 previousCursor instanceof RunCursor previous && previous.isReadingRun(newest) ? previous : null;

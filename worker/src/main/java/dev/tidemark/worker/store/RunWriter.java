@@ -20,20 +20,23 @@ final class RunWriter implements AutoCloseable {
     private static final int MAX_BLOCK_ENTRY_COUNT = 32;
 
     private static final int WRITE_BYTES = 256 << 10;
-    private static final int HASH_BATCH_SIZE = 256;
+
+    /**
+     * Linux caches an aligned write of this size as one huge page, and maps it as one, so a look-up misses the TLB far less often. A file
+     * is written in these once it has that size, which keeps the buffers of small runs small.
+     */
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private final RunDirectory directory;
     private final long id;
     private final ByteWriter buffer = new ByteWriter(16 * BLOCK_BYTES);
     private final ByteWriter metadata = new ByteWriter(BLOCK_BYTES);
-    private final long[] bloomWords;
+    private final FilterBuilder filter;
     private final KeyBuffer previousKey = new KeyBuffer();
-    private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
     /** Null while all output fits the buffer. */
     private @Nullable FileChannel channel;
 
     private boolean isFinished;
-    private int pendingHashCount;
     private Bytes firstKey = Bytes.EMPTY;
     private long previousTimestamp;
     private long writtenBytes;
@@ -43,11 +46,10 @@ final class RunWriter implements AutoCloseable {
     private long entryCount;
     private long tombstoneCount;
 
-    /** Creates a writer whose Bloom filter is sized for {@code bloomKeyCount} keys; 0 omits the filter. */
-    RunWriter(RunDirectory directory, long bloomKeyCount) {
+    RunWriter(RunDirectory directory, FilterBuilder filter) {
         this.directory = directory;
         this.id = directory.allocateId();
-        this.bloomWords = new long[BloomFilter.getWordCount(bloomKeyCount)];
+        this.filter = filter;
     }
 
     /** Appends the key and value of {@code entry} with {@code timestamp}. */
@@ -55,6 +57,10 @@ final class RunWriter implements AutoCloseable {
         int sharedLength =
                 Keys.findMismatch(previousKey.array, 0, entry.key, 0, Math.min(previousKey.length, entry.keyLength));
         boolean isNewKey = entryCount == 0 || sharedLength < entry.keyLength;
+        if (isNewKey) {
+            filter.addKey(entry, sharedLength);
+            previousKey.copyFrom(entry);
+        }
         if (buffer.getLength() == blockStart) {
             startBlock(entry);
             sharedLength = 0;
@@ -66,9 +72,6 @@ final class RunWriter implements AutoCloseable {
         buffer.writeUnsigned(entry.valueLength + 1);
         if (entry.valueLength > 0) {
             entry.writeValue(buffer);
-        }
-        if (isNewKey) {
-            addKey(entry);
         }
         tombstoneCount += entry.isTombstone() ? 1 : 0;
         previousTimestamp = timestamp;
@@ -92,13 +95,10 @@ final class RunWriter implements AutoCloseable {
         if (buffer.getLength() > blockStart) {
             finishBlock();
         }
-        addPendingHashes();
-        for (long word : bloomWords) {
-            metadata.writeFixedLong(word);
-        }
+        filter.writeWords(metadata);
         Bytes lastKey = Bytes.wrap(previousKey.toByteArray());
         byte[] summary = Run.SUMMARY_CODEC.encode(
-                new Run.Summary(entryCount, tombstoneCount, blockCount, bloomWords.length, firstKey, lastKey));
+                new Run.Summary(entryCount, tombstoneCount, blockCount, filter.getWordCount(FilterBuilder.Kind.KEYS), firstKey, lastKey, filter.getWordCount(FilterBuilder.Kind.PREFIXES)));
         metadata.writeRaw(summary, 0, summary.length);
         metadata.writeFixedLong(writtenBytes + buffer.getLength());
         metadata.writeFixedInt(summary.length);
@@ -112,8 +112,11 @@ final class RunWriter implements AutoCloseable {
                 return run;
             }
         }
-        writeBuffer(buffer);
-        writeBuffer(metadata);
+        for (int offset = 0; offset < metadata.getLength(); offset += WRITE_BYTES) {
+            buffer.writeRaw(metadata.getArray(), offset, Math.min(WRITE_BYTES, metadata.getLength() - offset));
+            writeAlignedBytes();
+        }
+        writeBytes(0, buffer.getLength());
         isFinished = true;
         return directory.openRun(id);
     }
@@ -133,25 +136,6 @@ final class RunWriter implements AutoCloseable {
         }
     }
 
-    private void addKey(Cursor entry) {
-        previousKey.copyFrom(entry);
-        if (bloomWords.length > 0) {
-            pendingHashes[pendingHashCount++] = Keys.getHash(entry.key, entry.keyLength);
-            if (pendingHashCount == pendingHashes.length) {
-                addPendingHashes();
-            }
-        }
-    }
-
-    /** Each key misses the processor's caches in a large filter. In a loop of their own those misses overlap. */
-    private void addPendingHashes() {
-        for (int index = 0; index < pendingHashCount; index++) {
-            long keyHash = pendingHashes[index];
-            bloomWords[BloomFilter.getWordIndex(keyHash, bloomWords.length)] |= BloomFilter.getMask(keyHash);
-        }
-        pendingHashCount = 0;
-    }
-
     private void startBlock(Cursor entry) {
         if (blockCount++ == 0) {
             firstKey = Bytes.wrap(entry.copyKey());
@@ -164,31 +148,44 @@ final class RunWriter implements AutoCloseable {
 
     private void finishBlock() {
         buffer.writeFixedInt(Checksums.compute(buffer.getArray(), blockStart, buffer.getLength() - blockStart));
-        if (buffer.getLength() >= WRITE_BYTES) {
-            directory.checkOpen();
-            writeBuffer(buffer);
-        }
+        writeAlignedBytes();
         blockStart = buffer.getLength();
     }
 
-    private void writeBuffer(ByteWriter source) {
+    /** Writes the start of the buffer in whole units, and keeps the rest. The channel stages each in a cached direct buffer of its size. */
+    private void writeAlignedBytes() {
+        int offset = 0;
+        for (int length = getWriteUnit(); buffer.getLength() - offset >= length; length = getWriteUnit()) {
+            directory.checkOpen();
+            writeBytes(offset, length);
+            offset += length;
+        }
+        if (offset > 0) {
+            int remainingLength = buffer.getLength() - offset;
+            buffer.reset();
+            buffer.writeRaw(buffer.getArray(), offset, remainingLength);
+        }
+    }
+
+    private int getWriteUnit() {
+        return writtenBytes < HUGE_PAGE_BYTES ? WRITE_BYTES : HUGE_PAGE_BYTES;
+    }
+
+    private void writeBytes(int offset, int length) {
         try {
-            directory.getSpace().runWrite(directory.getFile(id), source.getLength(), () -> appendToFile(source));
+            directory.getSpace().runWrite(directory.getFile(id), length, () -> appendToFile(offset, length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        writtenBytes += source.getLength();
-        source.reset();
+        writtenBytes += length;
     }
 
-    private void appendToFile(ByteWriter source) throws IOException {
+    private void appendToFile(int offset, int length) throws IOException {
         if (channel == null) {
             channel = FileChannel.open(directory.getFile(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         }
-        // The channel stages each write in a cached direct buffer of the same size, so writes are bounded.
-        for (int offset = 0; offset < source.getLength(); ) {
-            int length = Math.min(WRITE_BYTES, source.getLength() - offset);
-            offset += channel.write(ByteBuffer.wrap(source.getArray(), offset, length));
+        for (ByteBuffer source = ByteBuffer.wrap(buffer.getArray(), offset, length); source.hasRemaining(); ) {
+            channel.write(source);
         }
     }
 }

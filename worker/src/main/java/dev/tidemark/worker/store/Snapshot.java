@@ -16,7 +16,15 @@ public final class Snapshot {
     /** For each layer, the cursor of the previous look-up, whose buffers and current block the next one reuses. */
     private final @Nullable Cursor[] lookUpCursors;
 
+    /** If present, cursors are exact only for the keys that have it. */
+    private final @Nullable ScanPrefix prefix;
+
     Snapshot(List<Layer> layers, ValueKind kind, long timestamp) {
+        this(layers, kind, timestamp, null);
+    }
+
+    Snapshot(List<Layer> layers, ValueKind kind, long timestamp, @Nullable ScanPrefix prefix) {
+        this.prefix = prefix;
         this.layers = layers;
         this.kind = kind;
         this.timestamp = timestamp;
@@ -50,8 +58,10 @@ public final class Snapshot {
     Cursor openCursorAfter(long afterTimestamp) {
         List<Cursor> cursors = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
-            if (layer.getMinTimestamp() <= timestamp && layer.getMaxTimestamp() > afterTimestamp) {
-                Cursor visible = VisibleCursor.open(layer, timestamp);
+            if (layer.getMinTimestamp() <= timestamp
+                    && layer.getMaxTimestamp() > afterTimestamp
+                    && (prefix == null || layer.mightContainPrefix(prefix))) {
+                Cursor visible = VisibleCursor.open(layer, timestamp, prefix);
                 cursors.add(mask == null ? visible : mask.maskCursor(layer, visible));
             }
         }

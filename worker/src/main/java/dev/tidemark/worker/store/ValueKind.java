@@ -32,6 +32,10 @@ public sealed interface ValueKind {
             if (left == null || right == null) {
                 return left == null ? right : left;
             }
+            byte[] integerSum = IntegerSums.tryAdd(left, right, keyWidth);
+            if (integerSum != null) {
+                return integerSum.length == 0 ? null : integerSum;
+            }
             Row sum = AdditiveRows.add(Row.wrapEncoded(left), Row.wrapEncoded(right), keyWidth);
             return sum == null ? null : sum.getEncoded();
         }

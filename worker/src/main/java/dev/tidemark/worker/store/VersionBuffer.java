@@ -105,6 +105,12 @@ final class VersionBuffer {
         return version;
     }
 
+    /** Loads the start of the record of {@code version}, which may span two cache lines. */
+    int prefetchVersion(int version) {
+        byte[] array = records;
+        return array[version] + array[Math.min(version + KEY + Long.BYTES, array.length - 1)];
+    }
+
     long getKeyPrefix(int version) {
         byte[] array = records;
         return Keys.getPrefix(array, version + KEY, getField(array, version, KEY_LENGTH));

@@ -41,6 +41,21 @@ final class VersionHashTable {
         replaceSlot(slots, previous, keyHash << Integer.SIZE | version);
     }
 
+    /** Loads the slots of {@code keyHashes} and their versions in loops whose cache misses overlap. The result only keeps the loads. */
+    long prefetchVersions(long[] keyHashes) {
+        long[] array = slots;
+        long[] firstSlots = new long[keyHashes.length];
+        for (int index = 0; index < keyHashes.length; index++) {
+            firstSlots[index] = array[(int) keyHashes[index] & (array.length - 1)];
+        }
+        long sum = 0;
+        for (int index = 0; index < keyHashes.length; index++) {
+            long slot = firstSlots[index];
+            sum += slot != 0 && getHash(slot) == (int) keyHashes[index] ? versions.prefetchVersion((int) slot) : 0;
+        }
+        return sum;
+    }
+
     long getByteCount() {
         return (long) slots.length * Long.BYTES;
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.worker.store;
 
+import org.jspecify.annotations.Nullable;
+
 /** Returns, for each key of one layer, the newest entry at or before a read timestamp. That may be a tombstone. */
 final class VisibleCursor extends Cursor {
 
@@ -12,9 +14,14 @@ final class VisibleCursor extends Cursor {
         this.readTimestamp = readTimestamp;
     }
 
-    /** Returns a cursor over the entries of {@code layer} that are visible at {@code timestamp}, which it starts at or before. */
-    static Cursor open(Layer layer, long timestamp) {
-        Cursor versions = layer.openCursor(timestamp);
+    /**
+     * Returns a cursor over the entries of {@code layer} that are visible at {@code timestamp}, which it starts at or before. It may omit
+     * the keys without {@code prefix}.
+     */
+    static Cursor open(Layer layer, long timestamp, @Nullable ScanPrefix prefix) {
+        Cursor versions = prefix != null && layer instanceof Memtable memtable
+                ? memtable.openPrefixCursor(prefix)
+                : layer.openCursor(timestamp);
         boolean hasOnlyVisibleEntries = !(layer instanceof Memtable) && layer.getMaxTimestamp() <= timestamp;
         return hasOnlyVisibleEntries ? versions : new VisibleCursor(versions, timestamp);
     }

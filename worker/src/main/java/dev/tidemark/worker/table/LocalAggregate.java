@@ -1,5 +1,9 @@
 package dev.tidemark.worker.table;
 
+import com.google.common.collect.Lists;
+
+import dev.tidemark.sql.logical.ColumnSets;
+
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteWriter;
@@ -42,6 +46,7 @@ public final class LocalAggregate implements DerivedKeyspace {
     private final TableDefinition.LocalAccumulation definition;
     private final Keyspace keyspace;
     private final boolean callsFunctions;
+    private final InputColumns inputColumns;
 
     /** Compiled on first use, because compiling can fail. It is empty between calls. */
     private @Nullable Accumulator applyAccumulator;
@@ -49,6 +54,7 @@ public final class LocalAggregate implements DerivedKeyspace {
     LocalAggregate(TableDefinition.LocalAccumulation definition, Keyspace keyspace) {
         this.definition = definition;
         this.keyspace = keyspace;
+        this.inputColumns = new InputColumns(ColumnSets.collectIds(definition.accumulation().listExpressions()));
         this.callsFunctions = callsFunctions(definition.accumulation());
     }
 
@@ -95,6 +101,9 @@ public final class LocalAggregate implements DerivedKeyspace {
                 accumulator.drain();
                 return BUDGET_EXCEEDED;
             }
+            if (accumulator.getGroupCount() == 0) {
+                return 0;
+            }
             byteCount = estimateBytes(accumulator);
             drainGroups(accumulator, (key, value) -> entries.add(Map.entry(key, value)));
         } catch (RuntimeException | StackOverflowError _) {
@@ -102,6 +111,7 @@ public final class LocalAggregate implements DerivedKeyspace {
             applyAccumulator = null;
             return BUDGET_EXCEEDED;
         }
+        keyspace.prefetchKeys(Lists.transform(entries, Map.Entry::getKey));
         entries.forEach(entry -> keyspace.add(entry.getKey(), timestamp, entry.getValue()));
         return byteCount;
     }
@@ -136,10 +146,11 @@ public final class LocalAggregate implements DerivedKeyspace {
         return new Accumulator(definition.accumulation(), RowSizeLimit.VIEW);
     }
 
-    private static boolean tryAccumulateAll(Accumulator accumulator, List<RowChange> changes, DerivationBudget budget) {
-        for (RowChange change : changes) {
-            if (!tryAccumulate(accumulator, change.oldRow(), -1, budget)
-                    || !tryAccumulate(accumulator, change.newRow(), 1, budget)) {
+    private boolean tryAccumulateAll(Accumulator accumulator, List<RowChange> changes, DerivationBudget budget) {
+        for (RowChange wholeChange : changes) {
+            if (inputColumns.decodeChange(wholeChange) instanceof RowChange change
+                    && !(tryAccumulate(accumulator, change.oldRow(), -1, budget)
+                            && tryAccumulate(accumulator, change.newRow(), 1, budget))) {
                 return false;
             }
         }

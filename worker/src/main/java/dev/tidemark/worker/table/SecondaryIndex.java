@@ -1,5 +1,9 @@
 package dev.tidemark.worker.table;
 
+import dev.tidemark.sql.logical.ColumnSets;
+
+import java.util.BitSet;
+
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteReader;
@@ -66,8 +70,9 @@ public record SecondaryIndex(
 
     /** Returns the columns of {@code table} that a key consists of. */
     public List<Integer> listKeyColumns(TableDefinition table) {
-        return Stream.concat(definition.columns().stream(), table.primaryKey().stream())
-                .toList();
+        List<Integer> columns = new ArrayList<>(definition.columns());
+        columns.addAll(table.primaryKey());
+        return columns;
     }
 
     @Override
@@ -105,7 +110,13 @@ public record SecondaryIndex(
     private long collectEntries(List<RowChange> changes, DerivationBudget budget, List<Entry> entries) {
         ByteWriter scratch = new ByteWriter(32);
         long byteCount = 0;
-        for (RowChange change : changes) {
+        BitSet columns = ColumnSets.collectIds(selector == null ? List.of() : definition.listConditions());
+        definition.columns().forEach(columns::set);
+        InputColumns inputColumns = new InputColumns(columns);
+        for (RowChange wholeChange : changes) {
+            if (!(inputColumns.decodeChange(wholeChange) instanceof RowChange change)) {
+                continue;
+            }
             byte[] primaryKey = change.key().getArray();
             byte[] oldKey = findKey(change.oldRow(), primaryKey, scratch);
             byte[] newKey = findKey(change.newRow(), primaryKey, scratch);

@@ -232,6 +232,7 @@ public final class StoredTable implements DeltaTarget {
     public boolean applyChanges(List<RowChange> changes, long timestamp) {
         boolean isValid = true;
         ByteWriter diffList = new ByteWriter(128);
+        rows.prefetchKeys(Lists.transform(changes, change -> change.key().getArray()));
         for (RowChange change : isAdditive() ? sumByKey(changes) : changes) {
             byte[] key = change.key().getArray();
             byte[] newValue = change.newRow() == null ? null : change.newRow().getEncoded();
