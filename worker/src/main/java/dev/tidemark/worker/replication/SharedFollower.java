@@ -115,15 +115,19 @@ public final class SharedFollower implements AutoCloseable {
     private void applyBatch(LogFeed.Batch batch, List<PartitionReplica> replicas) {
         switch (batch) {
             case LogFeed.Batch.Entries(List<LogEntry> entries) -> {
-                for (LogEntry entry : entries) {
-                    // A member is inside an entry only if it has applied entries that the log has lost.
-                    if (releaseMembers(
-                            replicas,
-                            applied -> applied > entry.previousTimestamp() && applied < entry.lastTimestamp())) {
-                        return;
+                for (int start = 0; start < entries.size(); ) {
+                    List<LogEntry> group = applier.selectGroup(entries.subList(start, entries.size()), replicas.size());
+                    for (LogEntry entry : group) {
+                        // A member is inside an entry only if it has applied entries that the log has lost.
+                        if (releaseMembers(
+                                replicas,
+                                applied -> applied > entry.previousTimestamp() && applied < entry.lastTimestamp())) {
+                            return;
+                        }
                     }
-                    applier.applyEntry(entry, replicas);
-                    waiters.setFrontier(entry.lastTimestamp());
+                    applier.applyGroup(group, replicas);
+                    waiters.setFrontier(group.getLast().lastTimestamp());
+                    start += group.size();
                 }
                 if (entries.isEmpty()) {
                     replicas.forEach(PartitionReplica::checkpointIfDue);
