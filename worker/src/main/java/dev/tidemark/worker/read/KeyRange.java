@@ -1,14 +1,11 @@
 package dev.tidemark.worker.read;
 
 import com.google.common.collect.Range;
-
-import org.jspecify.annotations.Nullable;
-
-import dev.tidemark.worker.store.ScanPrefix;
-
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.worker.store.ScanPrefix;
 import dev.tidemark.worker.table.DerivedKeys;
+import org.jspecify.annotations.Nullable;
 
 /** The keys from {@code lower}, inclusive, to {@code upper}, exclusive. */
 record KeyRange(Bytes lower, Bytes upper) {

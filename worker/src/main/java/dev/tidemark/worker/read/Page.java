@@ -1,17 +1,8 @@
 package dev.tidemark.worker.read;
 
-import java.util.LinkedHashMap;
-
-import java.util.Map;
-
-import dev.tidemark.core.Bytes;
-
-import dev.tidemark.worker.store.ValueKind;
-
-import dev.tidemark.worker.store.Cursor;
-
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
@@ -24,11 +15,15 @@ import dev.tidemark.dataflow.source.TopRowBuffer;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +152,9 @@ final class Page {
             byte[] value = Objects.requireNonNull(entry.copyValue());
             if (previous == null) {
                 Row row = Row.wrapEncoded(value);
-                if (!(checksCondition ? getStoredSelector().matches(row) : getStoredSelector().matchesFilter(row))) {
+                if (!(checksCondition
+                        ? getStoredSelector().matches(row)
+                        : getStoredSelector().matchesFilter(row))) {
                     return null;
                 }
             }

@@ -1,13 +1,11 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.worker.store.Keyspace;
-
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DescendingScan;
+import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.LocalAggregate;

@@ -1,18 +1,16 @@
 package dev.tidemark.worker.replication;
 
-import java.util.Arrays;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -53,7 +51,8 @@ public record EntryApplier(Consumer<Topology> topologyListener, Executor pool, i
             applyEntry(group.getFirst(), replicas);
             return;
         }
-        long byteCount = group.stream().mapToLong(EntryApplier::countSectionBytes).sum();
+        long byteCount =
+                group.stream().mapToLong(EntryApplier::countSectionBytes).sum();
         runOnThreads(
                 replicas,
                 countThreads(byteCount, replicas.size()),

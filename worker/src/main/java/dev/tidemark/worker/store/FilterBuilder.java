@@ -28,8 +28,9 @@ final class FilterBuilder {
     FilterBuilder(Kind kind, long maxKeyCount) {
         this.kind = kind;
         int requiredWordCount = kind == Kind.NONE ? 0 : BloomFilter.getWordCount(maxKeyCount);
-        int multiple =
-                kind == Kind.PREFIXES ? Math.clamp(Integer.highestOneBit(requiredWordCount), 1, 1 << MAX_HALVING_COUNT) : 1;
+        int multiple = kind == Kind.PREFIXES
+                ? Math.clamp(Integer.highestOneBit(requiredWordCount), 1, 1 << MAX_HALVING_COUNT)
+                : 1;
         wordCount = Math.ceilDiv(requiredWordCount, multiple) * multiple;
         words = new long[wordCount];
         pendingHashes = new long[wordCount == 0 ? 0 : HASH_BATCH_SIZE];
@@ -54,7 +55,9 @@ final class FilterBuilder {
     void writeWords(ByteWriter output) {
         addPendingHashes();
         // A word's index is proportional to its hashes, so halving the filter combines adjacent words.
-        while (kind == Kind.PREFIXES && wordCount % 2 == 0 && wordCount > 0
+        while (kind == Kind.PREFIXES
+                && wordCount % 2 == 0
+                && wordCount > 0
                 && wordCount / 2 >= BloomFilter.getWordCount(hashCount)) {
             wordCount /= 2;
             for (int index = 0; index < wordCount; index++) {

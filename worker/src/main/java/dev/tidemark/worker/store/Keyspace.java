@@ -167,7 +167,9 @@ public final class Keyspace {
         if (prefix != null) {
             ((Memtable) scanned.getFirst()).recordPrefixScan();
         }
-        return new RangeScan(new Snapshot(scanned, options.kind(), timestamp, prefix).applyMask(mask), isAdditive ? null : deletedRanges);
+        return new RangeScan(
+                new Snapshot(scanned, options.kind(), timestamp, prefix).applyMask(mask),
+                isAdditive ? null : deletedRanges);
     }
 
     /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. */

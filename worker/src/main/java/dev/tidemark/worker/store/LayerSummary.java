@@ -51,7 +51,8 @@ final class LayerSummary {
         long entryCount = immutableLayers.stream()
                 .mapToLong(layer -> layer instanceof Memtable sealed ? sealed.getKeyCount() : layer.getEntryCount())
                 .sum();
-        isBuildStarted = entryCount > 0 && entryCount <= Math.min(MAX_ENTRY_COUNT, recordedScanCount * ENTRIES_PER_SCAN);
+        isBuildStarted =
+                entryCount > 0 && entryCount <= Math.min(MAX_ENTRY_COUNT, recordedScanCount * ENTRIES_PER_SCAN);
         return isBuildStarted;
     }
 

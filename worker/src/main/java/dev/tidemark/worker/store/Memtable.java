@@ -1,7 +1,6 @@
 package dev.tidemark.worker.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,12 @@
 package dev.tidemark.worker.store;
 
-import dev.tidemark.core.ClusterVersion;
-
-import dev.tidemark.core.codec.Since;
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Checksums;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.FileSync;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -64,7 +62,13 @@ public final class Run {
      * @param prefixWordCount its size if it holds each {@link ScanPrefix} instead, and otherwise 0
      */
     public record Summary(
-            long entryCount, long tombstoneCount, int blockCount, int bloomWordCount, Bytes firstKey, Bytes lastKey, @Since(ClusterVersion.V0_5) int prefixWordCount) {
+            long entryCount,
+            long tombstoneCount,
+            int blockCount,
+            int bloomWordCount,
+            Bytes firstKey,
+            Bytes lastKey,
+            @Since(ClusterVersion.V0_5) int prefixWordCount) {
         private Summary truncateKeys() {
             return new Summary(
                     entryCount,
@@ -72,7 +76,8 @@ public final class Run {
                     blockCount,
                     bloomWordCount,
                     truncateKey(firstKey),
-                    truncateKey(lastKey), prefixWordCount);
+                    truncateKey(lastKey),
+                    prefixWordCount);
         }
 
         private static Bytes truncateKey(Bytes key) {
@@ -99,7 +104,12 @@ public final class Run {
         verified.copyBytes(trailerPosition, trailer.array(), 0, trailer.capacity());
         int version = trailer.getInt(Long.BYTES + Integer.BYTES);
         Verify.verify(
-                version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION, "%s has format version %s; expected %s to %s", file, version, MIN_FORMAT_VERSION, FORMAT_VERSION);
+                version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION,
+                "%s has format version %s; expected %s to %s",
+                file,
+                version,
+                MIN_FORMAT_VERSION,
+                FORMAT_VERSION);
         byte[] encodedSummary = new byte[trailer.getInt(Long.BYTES)];
         verified.copyBytes(trailerPosition - encodedSummary.length, encodedSummary, 0, encodedSummary.length);
         summary = SUMMARY_CODEC.decode(encodedSummary).truncateKeys();

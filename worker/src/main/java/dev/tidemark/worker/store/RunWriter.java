@@ -97,8 +97,14 @@ final class RunWriter implements AutoCloseable {
         }
         filter.writeWords(metadata);
         Bytes lastKey = Bytes.wrap(previousKey.toByteArray());
-        byte[] summary = Run.SUMMARY_CODEC.encode(
-                new Run.Summary(entryCount, tombstoneCount, blockCount, filter.getWordCount(FilterBuilder.Kind.KEYS), firstKey, lastKey, filter.getWordCount(FilterBuilder.Kind.PREFIXES)));
+        byte[] summary = Run.SUMMARY_CODEC.encode(new Run.Summary(
+                entryCount,
+                tombstoneCount,
+                blockCount,
+                filter.getWordCount(FilterBuilder.Kind.KEYS),
+                firstKey,
+                lastKey,
+                filter.getWordCount(FilterBuilder.Kind.PREFIXES)));
         metadata.writeRaw(summary, 0, summary.length);
         metadata.writeFixedLong(writtenBytes + buffer.getLength());
         metadata.writeFixedInt(summary.length);

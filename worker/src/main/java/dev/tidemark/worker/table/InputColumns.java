@@ -28,7 +28,8 @@ final class InputColumns {
     private boolean haveEqualValues(Row left, Row right) {
         for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
             Object value = left.get(column);
-            boolean isPlain = value == null || value instanceof Long || value instanceof String || value instanceof Boolean;
+            boolean isPlain =
+                    value == null || value instanceof Long || value instanceof String || value instanceof Boolean;
             if (!isPlain || !Objects.equals(value, right.get(column))) {
                 return false;
             }

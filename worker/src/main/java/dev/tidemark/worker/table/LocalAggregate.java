@@ -1,9 +1,6 @@
 package dev.tidemark.worker.table;
 
 import com.google.common.collect.Lists;
-
-import dev.tidemark.sql.logical.ColumnSets;
-
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteWriter;
@@ -17,6 +14,7 @@ import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
 import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -54,7 +52,8 @@ public final class LocalAggregate implements DerivedKeyspace {
     LocalAggregate(TableDefinition.LocalAccumulation definition, Keyspace keyspace) {
         this.definition = definition;
         this.keyspace = keyspace;
-        this.inputColumns = new InputColumns(ColumnSets.collectIds(definition.accumulation().listExpressions()));
+        this.inputColumns =
+                new InputColumns(ColumnSets.collectIds(definition.accumulation().listExpressions()));
         this.callsFunctions = callsFunctions(definition.accumulation());
     }
 

@@ -1,9 +1,5 @@
 package dev.tidemark.worker.table;
 
-import dev.tidemark.sql.logical.ColumnSets;
-
-import java.util.BitSet;
-
 import com.google.common.primitives.Ints;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteReader;
@@ -14,6 +10,7 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -23,8 +20,8 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -147,6 +147,7 @@ class CheckpointRollbackTest {
             appendEntries(history, replica, random, 10);
             replica.getReplica().writeCheckpoint();
             replica.getReplica().advanceRetainedCheckpoints(Map.of(1, Long.MAX_VALUE, 2, Long.MAX_VALUE));
+            history.endOpenStages();
             dropTablesAndHistory(history.log);
             history.log.applyTo(replica.getReplica());
             replica.getReplica().writeCheckpoint();

@@ -205,6 +205,11 @@ final class RandomHistory {
         log.addChunk(stageId, getTable(ITEMS_ID), updates);
     }
 
+    /** Commits or drops all open stages. */
+    void endOpenStages() {
+        List.copyOf(stages.keySet()).forEach(this::endStage);
+    }
+
     private void endStage() {
         if (stages.isEmpty()) {
             log.appendEntry();

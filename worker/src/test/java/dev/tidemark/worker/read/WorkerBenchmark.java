@@ -1,16 +1,19 @@
 package dev.tidemark.worker.read;
+
+import static dev.tidemark.worker.TestSchema.AMOUNT;
+import static dev.tidemark.worker.TestSchema.CATEGORY;
+import static dev.tidemark.worker.TestSchema.ID;
+import static dev.tidemark.worker.TestSchema.ITEMS_ID;
+import static dev.tidemark.worker.TestSchema.LABEL;
+
 import com.google.common.base.Verify;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.tidemark.commit.change.EncodedChanges;
-import dev.tidemark.commit.change.RowLocalWrite;
-import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
-import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Conditions;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -18,22 +21,15 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ColumnDefinition;
-import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
-import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.PhaseTimer;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.TestVolume;
 import dev.tidemark.worker.partition.BackgroundPools;
-import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
@@ -41,30 +37,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import static dev.tidemark.worker.TestSchema.AMOUNT;
-import static dev.tidemark.worker.TestSchema.CATEGORY;
-import static dev.tidemark.worker.TestSchema.ID;
-import static dev.tidemark.worker.TestSchema.ITEMS_ID;
-import static dev.tidemark.worker.TestSchema.LABEL;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidemark.commit.format.Topology;
 
 /**
  * Measures the 12 partitions of one worker: ingest into a table with an index and an aggregate, and then each kind of small read, while the
@@ -83,9 +63,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
     private static final int PAGE_ROWS = 50;
     private static final int AGGREGATE_ID = TestSchema.FIRST_FREE_ID + 1;
     private static final Accumulation COUNTS = new Accumulation(
-            null,
-            List.of(TestSchema.createColumn(CATEGORY), new Expression.Column(LABEL, SqlType.TEXT)),
-            List.of());
+            null, List.of(TestSchema.createColumn(CATEGORY), new Expression.Column(LABEL, SqlType.TEXT)), List.of());
     private static final TableDefinition ITEMS = TestSchema.defineItems(
             TestSchema.ITEM_COLUMNS,
             List.of(new TableDefinition.Index(TestSchema.FIRST_FREE_ID, "amounts", List.of(AMOUNT))),
@@ -162,15 +140,18 @@ public final class WorkerBenchmark implements ReplicaLookup {
             }
         }
         measureRead("key", this::readKey);
-        measureRead("index", () -> checkRowCount(
-                readRows(ReadSpec.of(ITEMS_ID, selectValue(AMOUNT, 2 * drawAmountIndex()))), ROWS_PER_AMOUNT));
+        measureRead(
+                "index",
+                () -> checkRowCount(
+                        readRows(ReadSpec.of(ITEMS_ID, selectValue(AMOUNT, 2 * drawAmountIndex()))), ROWS_PER_AMOUNT));
         measureRead("index-miss", this::readAbsentAmount);
         measureRead("groups", this::readGroups);
         measureRead("page", this::readPage);
     }
 
     private void measureRead(String name, Runnable read) throws Exception {
-        timer.measurePhase(name, READ_COUNT, () -> IntStream.range(0, READ_COUNT).forEach(_ -> read.run()));
+        timer.measurePhase(
+                name, READ_COUNT, () -> IntStream.range(0, READ_COUNT).forEach(_ -> read.run()));
     }
 
     private void readKey() {

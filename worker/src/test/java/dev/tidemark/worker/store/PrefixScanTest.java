@@ -1,10 +1,7 @@
 package dev.tidemark.worker.store;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.nio.file.Files;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -12,6 +9,7 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +101,8 @@ class PrefixScanTest {
             flushMemtables(keyspace);
             RunLayer layer = (RunLayer) keyspace.getLayers().getLast();
             assertThat(LongStream.range(0, 2_000)).allMatch(value -> layer.mightContainPrefix(createPrefix(2 * value)));
-            assertThat(LongStream.range(0, 2_000).filter(value -> layer.mightContainPrefix(createPrefix(2 * value + 1))))
+            assertThat(LongStream.range(0, 2_000)
+                            .filter(value -> layer.mightContainPrefix(createPrefix(2 * value + 1))))
                     .hasSizeLessThan(60);
             assertThat(layer.newest().getSummary().prefixWordCount()).isLessThan(2 * BloomFilter.getWordCount(2_000));
         }
