@@ -46,6 +46,8 @@ if it did no work. A hop to a sleeping vCPU took about 70 µs, and one to a poll
 | Reads | 3,650, 3,660; 7,820, 5,640 | 13,100, 11,100; 19,400, 24,400 | 23,400, 19,900; 26,900, 25,400 |
 | UPDATEs, before the rule for commits | 940, 760; 920, 650 | 2,750, 2,920; 2,270, 3,060 | 5,740, 6,080; 4,720, 5,150 |
 
+A repetition with that rule was useless, because the rates still rose fourfold from the first run to the last. The policy has not run on 32 cores.
+
 ## Long work on the loops
 
 The watchdog needs 2 to 4 ms to notice a long slice, and the session returns to its loop after eight short ones. A session now leaves at once when it receives a page of over 128 KB or a message of over 32 KB.
