@@ -12,7 +12,7 @@ Only the last was built. The command runs a statement coordinator in its own pro
 with it. It sends no heartbeats, so it keeps its timestamp readable by renewing a hold with the controller. A new leader
 does not know of holds, and therefore leaves `since` alone for its first 10 s.
 
-A restore is thousands of small transactions rather than one staged one, which would have to be kept whole in every
+A restore is many transactions rather than one, which would have to be kept whole in every
 worker. To stay all-or-nothing for clients, it loads under temporary table names and renames at the end.
 
 Verification compares the row count and the sum of 128-bit row hashes per table. Comparing the rows themselves would need
@@ -20,3 +20,29 @@ an external sort, because the order of a scan depends on the number of partition
 
 One run, on three nodes with a load average near 100 on the 32-core machine: 2.1 million `freight` rows (78 MB) were
 saved and verified in 8 s under load and over TLS, and restored and verified in 17 s.
+
+## Parallel and compressed
+
+Release 0.4.0 hashed and wrote every row on one thread, restored 4,000 rows at a time with a probe of each key, and lost its hold after 31 minutes. Now pages are hashed and compressed
+with zstd on all cores, a restore stages 16 MiB in each of up to 12 transactions without probing primary keys, and a backup's hold is bounded only by disk space.
+The goal was five times the rate. **It is missed: both are about twice as fast on 32 cores.** These are whole commands on `freight`, with their verification, in alternating runs:
+
+| | 0.4.0 | Now | Ratio of medians |
+|---|---|---|---|
+| Nine nodes on 32 cores; steal at most 0.05 cores | | | |
+| Backup of 28 million rows | 12.3, 13.8, 12.3 s | 5.9, 6.1, 5.9 s | 2.1 |
+| Its size | 1,083 MB | 491 MB | 2.2 |
+| Restore of 10.5 million rows | 18.6, 19.3, 19.0 s | 10.2, 9.9, 10.3 s | 1.9 |
+| Three nodes and the command on four cores of a busy machine; its steal at most 0.6 cores | | | |
+| Backup of 7 million rows | 7.4, 6.8, 7.3 s | 7.0, 5.1, 6.5 s | 1.1 |
+| Restore of them | 58, 66, 59 s | 30, 26, 37 s | 2.0 |
+
+The new side includes the other changes of this release, and the steps above were not measured one by one. At 4.7 million rows/s, an idle cluster's 610 million rows would take about two minutes, by extrapolation.
+
+The wrong guess was that 0.4.0 backed up 580,000 rows/s because of its one thread. That figure came from four shared cores; on 32 it reaches 2.3 million, because it already read all partitions at once. What remains:
+
+- **Short runs.** Of the restore's 10 s, 2 to 3 pass before it writes, 6 load rows (13 before), and 1 to 2 read them back. Larger data was not measured.
+- **The backup's client** used 1.1 microseconds of CPU for each row, and so five cores on average. On four cores a fifth of its profile was the JIT compiler, and 16% was Guava's streaming hash, since replaced by Commons Codec's.
+  What limits it on 32 cores was not profiled. One thread takes all pages, each partition has one page in flight, and one thread reads the file again to verify it.
+- **A restore is bound by the workers** on four cores: 14 microseconds of the nodes' CPU for each row, and 5 of the client's. Five times the old rate would leave 7 in all. In a node's profile, sorting stages for
+  tables, indexes and aggregates was 27%, the JIT compiler 20% and merges 9%. Each of three replicas does that work, so the next step is to build a partition's runs once and copy them.
