@@ -235,14 +235,17 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             long usedTimestamp = 0;
             Sequencer.Resources resources = null;
             while (!closed) {
-                // A follower allocates the tail, so that no commit waits for that after an election.
-                if (resources == null) {
-                    resources = new Sequencer.Resources(
-                            options, Objects.requireNonNullElse(shardThreads, ShardRunner.INLINE));
-                }
                 long term = leadingTerm;
                 if (term == NOT_LEADING) {
                     refuseSubmissions();
+                }
+                if (resources == null) {
+                    // A follower allocates the tail, so that no commit waits for that after an election.
+                    resources = new Sequencer.Resources(
+                            options, Objects.requireNonNullElse(shardThreads, ShardRunner.INLINE));
+                    continue;
+                }
+                if (term == NOT_LEADING) {
                     warmUp.orderPendingSample(getState());
                 } else {
                     usedTimestamp = runEpoch(term, usedTimestamp, resources);
@@ -282,6 +285,9 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             }
         }
         epoch = null;
+        if (shardThreads != null) {
+            shardThreads.releaseTasks();
+        }
         sequencer
                 .abandonRequests()
                 .forEach(recipient -> recipient.completeExceptionally(LeaderClient.createNotLeaderError()));

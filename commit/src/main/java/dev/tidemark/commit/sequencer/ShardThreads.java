@@ -31,6 +31,11 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
         LockSupport.unpark(threads.getFirst());
     }
 
+    /** Drops the tasks of the last run, which refer to the tail of their sequencer. */
+    void releaseTasks() {
+        offerTasks(List.of());
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -44,9 +49,11 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
         try {
             while (!closed) {
                 List<? extends Runnable> offered = tasks;
-                if (offered != finished && !offered.isEmpty()) {
+                if (offered != finished) {
                     wakeChildren(shardIndex);
-                    offered.get(shardIndex).run();
+                    if (!offered.isEmpty()) {
+                        offered.get(shardIndex).run();
+                    }
                     finished = offered;
                     idleNanos = System.nanoTime();
                 } else if (System.nanoTime() - idleNanos < SPIN_NANOS) {

@@ -6,6 +6,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.log.AppendResult;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Transport;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +43,9 @@ final class StandbyWarmUp {
     private static final long COLD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long WARM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
+    private static final int MAX_COPY_COUNT = 40;
+    private static final int FOLDED_COPY_COUNT = 10;
+    private static final int MAX_COPIED_BYTES = 128 << 10;
     private static final long TAIL_BYTES = 256 << 10;
 
     /** The tail starts this long before a sample's read, so that it covers the time of its request id. */
@@ -81,7 +84,8 @@ final class StandbyWarmUp {
                 || !nextSampleNanos.compareAndSet(dueNanos, nowNanos + WARM_INTERVAL_NANOS)) {
             return;
         }
-        CommitRequest sample = copyRequest(request, collectPlans(request, sequencer), request.transactions());
+        CommitRequest sample =
+                copyRequest(request, request.readTimestamp(), collectPlans(request, sequencer), request.transactions());
         for (Topology.Node node : topology.listNodes(Topology.Role.LOG)) {
             if (!node.address().equals(transport.getLocalAddress())) {
                 transport
@@ -110,7 +114,10 @@ final class StandbyWarmUp {
         }
     }
 
-    /** Orders {@code sample}, and then folds a copy of it, which conflicts with its changes and commits nothing. */
+    /**
+     * Orders {@code sample}, and then copies of it: some that conflict with its changes, and more that read after them. One execution per sample would
+     * never reach the optimizing compiler.
+     */
     static void orderSample(CommitRequest sample, ClusterState state, int shardCount, SequencerMetrics metrics) {
         Sequencer sequencer = new Sequencer(
                 state.applyEntry(Math.max(0, sample.readTimestamp() - TAIL_LEAD_MICROS), Bytes.EMPTY),
@@ -119,12 +126,40 @@ final class StandbyWarmUp {
                         new SequencerOptions(TAIL_BYTES, 1).withForcedShards(shardCount), ShardRunner.INLINE),
                 SequencerClock.SYSTEM,
                 metrics);
+        Submission first = new Submission(sample, new CompletableFuture<>(), shardCount);
         // The shards fold the repeated request too, and roll it back.
-        sequencer.submitRequests(Collections.nCopies(
-                Math.min(shardCount, 2), new Submission(sample, new CompletableFuture<>(), shardCount)));
-        sequencer.submitRequest(copyRequest(sample, Map.of(), List.of()), new CompletableFuture<>());
-        Objects.requireNonNull(sequencer.pollBatch(), "the first batch of a sequencer")
-                .assembleEntry();
+        sequencer.submitRequests(Collections.nCopies(Math.min(shardCount, 2), first));
+        int copyCount = Math.clamp(MAX_COPIED_BYTES / (first.getChangeBytes() + 1), 1, MAX_COPY_COUNT);
+        boolean foldsByRow = sample.statements().stream().allMatch(statement -> statement.selection() != null);
+        for (int number = 1; number <= copyCount; number++) {
+            boolean conflicts = number <= (foldsByRow ? FOLDED_COPY_COUNT : 1);
+            CommitRequest copy = copyRequest(
+                    sample,
+                    conflicts ? sample.readTimestamp() : sequencer.getLastTimestamp(),
+                    Map.of(),
+                    renameTransactions(sample, number));
+            Submission submission = new Submission(copy, new CompletableFuture<>(), number % 2 == 0 ? 1 : shardCount);
+            sequencer.submitRequests(List.of(submission));
+            sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
+        }
+        for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
+            batch.assembleEntry();
+            batch.completeRequests(new AppendResult.Committed());
+        }
+    }
+
+    /** Returns the transactions of {@code sample} with ids that the sequencer takes for others. */
+    private static List<CommitRequest.TransactionEnd> renameTransactions(CommitRequest sample, int number) {
+        return sample.transactions().stream()
+                .map(end -> new CommitRequest.TransactionEnd(
+                        end.endIndex(),
+                        end.commitPoint(),
+                        end.idHash() + number,
+                        end.idTime(),
+                        end.firstId(),
+                        end.signature(),
+                        end.skipsProbe()))
+                .toList();
     }
 
     private static long measureChanges(CommitRequest request) {
@@ -146,9 +181,12 @@ final class StandbyWarmUp {
     }
 
     private static CommitRequest copyRequest(
-            CommitRequest request, Map<PlanDigest, Bytes> plans, List<CommitRequest.TransactionEnd> transactions) {
+            CommitRequest request,
+            long readTimestamp,
+            Map<PlanDigest, Bytes> plans,
+            List<CommitRequest.TransactionEnd> transactions) {
         return new CommitRequest(
-                request.readTimestamp(),
+                readTimestamp,
                 request.catalogVersion(),
                 request.arrivalTimestamp(),
                 request.reads(),

@@ -17,7 +17,8 @@ class StandbyWarmUpTest {
 
         StandbyWarmUp.orderSample(sample, log.getState(), 1, metrics);
 
-        assertThat(metrics.transactions().count()).isEqualTo(1);
+        // The sample, and all its 40 copies but the one that conflicts.
+        assertThat(metrics.transactions().count()).isEqualTo(40);
         assertThat(metrics.mismatches().count()).isEqualTo(1);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.protocol.CommitRequest.Selection;
@@ -56,6 +57,9 @@ class RowFoldTest {
             "INSERT INTO %1$s_copies SELECT source, amount + 1 FROM %1$s_copies WHERE source = ?",
             "INSERT INTO %1$s_holds SELECT branch FROM %1$s WHERE id = ?",
             "DELETE FROM %1$s_copies WHERE source = ? RETURNING amount",
+            "INSERT INTO %1$s_copies SELECT id, amount FROM %1$s WHERE id < 5; DELETE FROM %1$s_copies WHERE source < 9 RETURNING *",
+            "UPDATE %1$s t SET amount = amount + 1 WHERE id = ? AND EXISTS (SELECT FROM %1$s_holds h WHERE h.target = t.branch)",
+            "UPDATE %s SET branch = (branch + ?) %% 4 WHERE id < 5",
             "INSERT INTO %1$s_holds VALUES (?)",
             "DELETE FROM %1$s_holds WHERE target = ?",
             "UPDATE %s SET amount = amount + 1 WHERE id < ? + 2",
@@ -117,6 +121,9 @@ class RowFoldTest {
             }
             other.connect();
             other.executeWrite("INSERT INTO %s SELECT n, n / 2, 3 FROM generate_series(0, 4) AS n".formatted(table));
+            if (!dependentSuffixes.isEmpty()) {
+                other.executeWrite("INSERT INTO %s_holds VALUES (0), (1)".formatted(table));
+            }
         }
         for (int round = 0; round < ROUND_COUNT; round++) {
             platform.sleep(TimeUnit.MILLISECONDS.toNanos(100), new Cancellation());
@@ -146,6 +153,7 @@ class RowFoldTest {
                         .matcher(templates.get(random.nextInt(templates.size())))
                         .replaceAll(_ -> Integer.toString(random.nextInt(6))))
                 .limit(count)
+                .flatMap(Splitter.on("; ")::splitToStream)
                 .toList();
     }
 
