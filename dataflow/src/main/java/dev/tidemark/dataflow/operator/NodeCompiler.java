@@ -200,7 +200,12 @@ final class NodeCompiler {
         TopRowsNode topRows =
                 new TopRowsNode(new TableAccess(scan.read()), scan.order(), RowWindow.compile(scan.topK()));
         List<Integer> groupColumns = scan.topK().groupColumns();
-        return addFilter(scan.read(), groupColumns.isEmpty() ? topRows : new GroupedTopRowsNode(topRows, groupColumns));
+        if (!groupColumns.isEmpty()) {
+            return addFilter(scan.read(), new GroupedTopRowsNode(topRows, groupColumns));
+        }
+        return addFilter(
+                scan.read(),
+                scan.read().findOrderedColumns(scan.order()).isEmpty() ? topRows : topRows.useHintsForLongWindows());
     }
 
     private Node compileRankedScan(PhysicalPlan.RankedScan scan) {

@@ -45,6 +45,7 @@ record TopRowsNode(
 
     private static final int SLACK_GROWTH_FACTOR = 8;
     private static final int MAX_HINT_VALUE_BYTES = 256;
+    private static final int MAX_EXACT_LIMIT = 2048;
 
     /** Hints are whole rows, so past this many it is cheaper to let the replicas accumulate the rest of the selection. */
     private static final int MAX_ACCUMULATED_SLACK = 50_000;
@@ -86,6 +87,16 @@ record TopRowsNode(
      */
     Operator start(Execution execution, KeyCondition condition, long limit, int initialSlack) {
         return new TopRowsOperator(execution, condition, limit, initialSlack);
+    }
+
+    /** Returns this bare scan for an order that an index has. Its exact first rows are as many from each partition, which a large OFFSET makes dear. */
+    Node useHintsForLongWindows() {
+        Node hinted = new TopRowsNode(access, order, window, UnaryOperator.identity(), null);
+        return execution -> (!execution.isLive()
+                                && window.evaluateBounds(execution.getContext()).end() > MAX_EXACT_LIMIT
+                        ? hinted
+                        : this)
+                .start(execution);
     }
 
     /** Returns the read of the first {@code rowCount} rows of {@code selection}. */

@@ -126,9 +126,10 @@ public record ReadSpec(
      * takes bounded work, and only the planner uses it.
      *
      * @param perKey whether to estimate the entries of a typical key of the condition's columns instead
+     * @param order if present, the result is instead 0 if the filter selects one of the first rows in it, and otherwise 1
      */
     @Tag(0x6B1E57A3)
-    public record Estimate(boolean perKey) implements Reduction {}
+    public record Estimate(boolean perKey, @Nullable SortKey order) implements Reduction {}
 
     /**
      * Returns from each partition up to {@code rowCount} stored rows at one end of the copy {@code copyId} of a view. They

@@ -29,6 +29,9 @@ public final class PlanCache {
     private static final int BYTES_PER_CHARACTER = 50;
 
     private static final int MAX_CACHED_TEXT_LENGTH = 64 << 10;
+    /** A statement that is not cached is planned again in each execution, beside the memory that its session has reserved. */
+    private static final int MAX_REPLANNED_TEXT_LENGTH = 256 << 10;
+
     private static final int ENTRY_OVERHEAD_LENGTH = 64;
 
     private static final int MIN_CHARGED_PLAN_BYTES = 16 << 10;
@@ -118,10 +121,10 @@ public final class PlanCache {
 
     /**
      * Returns the plan of the statement of {@code plan} for {@code probeResults}. {@code catalog} is that of {@code plan},
-     * which is also the result if the statement is too long to cache or exceeds a limit with these results.
+     * which is also the result if the statement is too long or exceeds a limit with these results.
      */
     public CompiledStatement getVariant(CompiledStatement plan, Map<Probe, Long> probeResults, Catalog catalog) {
-        if (probeResults.isEmpty() || plan.parsed().text().length() > MAX_CACHED_TEXT_LENGTH) {
+        if (probeResults.isEmpty() || plan.parsed().text().length() > MAX_REPLANNED_TEXT_LENGTH) {
             return plan;
         }
         Key key = new Key(plan.parsed().text(), plan.declaredTypes(), catalog.version(), probeResults);

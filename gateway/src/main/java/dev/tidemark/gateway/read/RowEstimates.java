@@ -60,7 +60,7 @@ public final class RowEstimates {
                 // A partition lists only the keys of which it has a row, so that row stands for no others.
                 long rowCount = perKey
                         ? (partitionRowCount[0] - 1) * partitionCount + 2
-                        : partitionRowCount[0] * partitionCount + 2;
+                        : partitionRowCount[0] * Math.max(2, partitionCount) + 1;
                 entries.put(
                         read,
                         new Entry(

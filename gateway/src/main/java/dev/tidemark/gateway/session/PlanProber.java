@@ -40,6 +40,7 @@ record PlanProber(SessionResources resources, StatementContext context) {
                 switch (probe) {
                     case Probe.Value value -> results.put(probe, evaluateValue(value.expression()));
                     case Probe.RowCount count -> reads.put(probe, EstimateReads.createRead(count, catalog, context));
+                    case Probe.EarlyMatch match -> reads.put(probe, EstimateReads.createRead(match, catalog, context));
                     case Probe.RowsPerKey key -> reads.put(probe, EstimateReads.createRead(key));
                 }
             } catch (SqlException _) {

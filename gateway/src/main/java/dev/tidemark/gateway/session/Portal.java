@@ -25,7 +25,7 @@ final class Portal {
     private static final int OVERHEAD_BYTES = 256;
 
     /** Conditions reveal partial indexes, both reveal access paths, and the counts of those reveal further join orders. */
-    private static final int MAX_PROBE_ROUND_COUNT = 4;
+    private static final int MAX_PROBE_ROUND_COUNT = 5;
 
     private static final byte[] @Nullable [] NO_TEXTS = {};
 

@@ -12,6 +12,7 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Probe;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -183,11 +184,38 @@ final class AccessPathSelector {
             return selectWithoutCounts(alternatives);
         }
         double matchCount = estimateMatchCount(measured, predicates, tableRowCount);
-        return measured.stream()
+        List<Read> reads = measured.stream()
                 .map(Candidate::read)
                 .map(read -> new Read(read.path(), read.predicates(), read.rowCount(), matchCount, read.isOrdered()))
-                .min(Comparator.comparingDouble(this::estimateCost))
-                .orElseThrow();
+                .sorted(Comparator.comparingDouble(this::estimateCost))
+                .toList();
+        Read best = reads.getFirst();
+        Read smallest = Collections.min(reads, Comparator.comparingDouble(Read::rowCount));
+        return best.rowCount() > smallest.rowCount() && !hasEarlyMatch(best) ? smallest : best;
+    }
+
+    /** The cost of an ordered read assumes that its matches are spread evenly. Returns false if a sample shows otherwise. */
+    private boolean hasEarlyMatch(Read read) {
+        if (read.matchCount() / read.rowCount() * Probe.EarlyMatch.ROW_COUNT < 1 || isFilterRange(read.path())) {
+            return true;
+        }
+        boolean descending = costs.isDescending(scan.columns().get(orderPosition));
+        Expression filter = createProbeFilter(read, ColumnSets.collectIds(scan.columns()));
+        Double result = statistics.findCount(new Probe.EarlyMatch(
+                table.id(), read.path(), filter, new SortKey(orderPosition, descending, descending)));
+        return result == null || result <= 1;
+    }
+
+    /** Returns those predicates of {@code read} on the columns {@code ids} that cannot fail, over the positions of the table. */
+    private Expression createProbeFilter(Read read, BitSet ids) {
+        Map<Integer, Expression> positions =
+                ColumnSets.mapById(scan.columns(), LinearPlan.createColumns(table.getColumnTypes()));
+        return Expressions.combineConjuncts(read.predicates().stream()
+                .filter(predicate -> ColumnSets.readsAny(predicate, ids)
+                        && ColumnSets.readsOnly(predicate, ids)
+                        && !LinearPlan.canFail(predicate))
+                .map(predicate -> ColumnSets.substituteColumns(predicate, positions))
+                .toList());
     }
 
     /** A test such as {@code deleted_at IS NULL} may hold for most rows, so a read that yields the requested order is safer. */
@@ -297,16 +325,8 @@ final class AccessPathSelector {
             return candidate.withRead(read.withRowCount(tableRowCount));
         }
         BitSet restrictedIds = ColumnSets.collectIds(scan.getColumns(List.copyOf(candidate.restrictedColumns())));
-        Map<Integer, Expression> positions =
-                ColumnSets.mapById(scan.columns(), LinearPlan.createColumns(table.getColumnTypes()));
-        List<Expression> filter = read.predicates().stream()
-                .filter(predicate -> ColumnSets.readsAny(predicate, restrictedIds)
-                        && ColumnSets.readsOnly(predicate, restrictedIds)
-                        && !LinearPlan.canFail(predicate))
-                .map(predicate -> ColumnSets.substituteColumns(predicate, positions))
-                .toList();
-        Double rowCount =
-                statistics.findCount(new Probe.RowCount(table.id(), read.path(), Expressions.combineConjuncts(filter)));
+        Double rowCount = statistics.findCount(
+                new Probe.RowCount(table.id(), read.path(), createProbeFilter(read, restrictedIds)));
         return candidate.withRead(
                 read.withRowCount(Math.min(tableRowCount, Objects.requireNonNullElse(rowCount, tableRowCount))));
     }

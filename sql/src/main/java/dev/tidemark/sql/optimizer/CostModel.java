@@ -57,6 +57,8 @@ final class CostModel {
     /** By column id, the number of first rows in the order of that column that an operator above its scan needs. */
     private final Map<Integer, Double> rowGoals = new HashMap<>();
 
+    private final BitSet descendingIds = new BitSet();
+
     CostModel(Statistics statistics) {
         this.statistics = statistics;
     }
@@ -84,6 +86,15 @@ final class CostModel {
     /** A null {@code rowCount} removes the goal. */
     void setRowGoal(Column column, @Nullable Double rowCount) {
         rowGoals.compute(column.index(), (_, _) -> rowCount);
+    }
+
+    boolean isDescending(Column column) {
+        return descendingIds.get(column.index());
+    }
+
+    /** Records the direction of the goal of {@code column}. */
+    void setDescending(Column column, boolean descending) {
+        descendingIds.set(column.index(), descending);
     }
 
     /** Returns the number of rows up to the end of the window of {@code topK}. */

@@ -83,6 +83,7 @@ public final class Optimizer {
                 if (costs.findRowGoal(alias) instanceof Double goal
                         && ColumnSets.findPlainColumn(source) instanceof Column column) {
                     costs.setRowGoal(column, goal);
+                    costs.setDescending(column, costs.isDescending(alias));
                 }
             });
         }
@@ -155,6 +156,8 @@ public final class Optimizer {
                     && ScanSelection.match(input) != null
                     && LimitOrders.resolveAlias(input, operands.getFirst()) instanceof Column column) {
                 costs.setRowGoal(column, 1.0);
+                costs.setDescending(
+                        column, aggregate.calls().getFirst().function().equals("max"));
             }
             return Relations.createFilter(optimized, predicates);
         }
@@ -172,6 +175,7 @@ public final class Optimizer {
         if (topK.groupColumns().isEmpty() && !topK.order().isEmpty()) {
             if (ColumnSets.findPlainColumn(topK.order().getFirst().key()) instanceof Column column) {
                 costs.setRowGoal(column, costs.estimateLimit(topK));
+                costs.setDescending(column, topK.order().getFirst().descending());
             }
             Expression limit = RowLimits.addOffset(topK.limit(), topK.offset());
             limited = statistics.isEnabled()

@@ -18,6 +18,14 @@ public sealed interface Probe {
     /** The rows that share a typical value of {@code columns}, which are the leading ones of a key or index. */
     record RowsPerKey(int tableId, List<Integer> columns) implements Probe {}
 
+    /**
+     * Whether {@code filter} selects any of the first few hundred rows of {@code path} in {@code order}, in one partition. The
+     * result is 1 if it does, and larger if it does not, as when only the newest rows have a status, and the oldest come first.
+     */
+    record EarlyMatch(int tableId, AccessPath path, Expression filter, SortKey order) implements Probe {
+        public static final int ROW_COUNT = 512;
+    }
+
     /** The value of a condition, as 1 or 0, or of a LIMIT. It reads no column. */
     record Value(Expression expression) implements Probe {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
@@ -83,6 +84,19 @@ class StatisticsTest {
                 "SELECT id FROM parcels WHERE due = 1 AND tries = $1 AND customer <> 3", _ -> isImplied ? 1 : 0);
 
         assertThat(plan.contains("using pending")).as(plan).isEqualTo(isImplied);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderedScanNeedsMatchesAtItsStart(boolean hasEarlyMatch) {
+        String plan =
+                explain("SELECT id FROM parcels WHERE status = $1 ORDER BY customer LIMIT 5", probe -> switch (probe) {
+                    case Probe.EarlyMatch _ -> hasEarlyMatch ? 1 : 16;
+                    case Probe.RowCount count when count.path() instanceof AccessPath.Full -> 1 << 20;
+                    default -> 1 << 16;
+                });
+
+        assertThat(plan).contains(hasEarlyMatch ? "using by_customer" : "using by_status");
     }
 
     private String explain(String text, ToLongFunction<Probe> prober) {

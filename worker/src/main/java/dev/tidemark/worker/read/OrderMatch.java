@@ -67,10 +67,11 @@ record OrderMatch(
         return best;
     }
 
-    /** Rows are spread by hash, so twice a partition's share of the first rows nearly always holds all that it has of them. */
+    /** Rows are spread by hash, so a partition rarely has twice its share of the first rows, or four standard deviations more. */
     private static long computePartitionLimit(ReadSpec.TopRows top, int partitionCount) {
+        double share = (double) top.limit() / partitionCount;
         return top.isHint()
-                ? Math.min(top.limit(), 2 * top.limit() / partitionCount + HINT_SLACK_ROW_COUNT)
+                ? Math.min(top.limit(), (long) Math.min(2 * share, share + 4 * Math.sqrt(share)) + HINT_SLACK_ROW_COUNT)
                 : top.limit();
     }
 

@@ -61,4 +61,12 @@ record ReadPath(
         return table.decodeRow(Objects.requireNonNull(
                 source instanceof SecondaryIndex ? rows.get(SecondaryIndex.getPrimaryKey(entry)) : entry.copyValue()));
     }
+
+    /** The same for the entry {@code key} with {@code value}. */
+    Row readRow(StoredTable table, Snapshot rows, byte[] key, byte[] value) {
+        return table.decodeRow(
+                source instanceof SecondaryIndex
+                        ? Objects.requireNonNull(rows.get(SecondaryIndex.getPrimaryKey(key, value)))
+                        : value);
+    }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.LinearPlan;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.DerivedKeys;
@@ -114,7 +115,11 @@ final class ReadPathSelector {
         List<Integer> keyColumns =
                 source instanceof SecondaryIndex index ? index.listKeyColumns(table) : table.primaryKey();
         OrderMatch order = null;
-        if (spec.reduction() instanceof ReadSpec.TopRows top && top.projection() == null) {
+        ReadSpec.Reduction reduction =
+                spec.reduction() instanceof ReadSpec.Estimate(boolean _, SortKey key) && key != null
+                        ? new ReadSpec.TopRows(List.of(key), 1, false)
+                        : spec.reduction();
+        if (reduction instanceof ReadSpec.TopRows top && top.projection() == null) {
             int fixedCount = covers(keyColumns, spec.condition())
                     ? spec.condition().getColumns().size()
                     : 0;

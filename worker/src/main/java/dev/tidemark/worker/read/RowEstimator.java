@@ -4,7 +4,11 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.plan.Probe;
+import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DescendingScan;
+import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.DerivedKeys;
@@ -20,6 +24,7 @@ final class RowEstimator {
     private static final int MAX_COUNTED_ENTRY_COUNT = 16;
 
     private static final int MAX_TOMBSTONE_COUNT = 2048;
+    private static final int MAX_WINDOW_COUNT = 128;
     private static final int MAX_SAMPLED_RANGE_COUNT = 16;
     private static final int SAMPLED_KEY_COUNT = 7;
 
@@ -37,6 +42,10 @@ final class RowEstimator {
     }
 
     void addEstimate(ReadSpec.Estimate estimate) {
+        if (estimate.order() instanceof SortKey order) {
+            page.appendRow(Row.of(hasEarlyMatch(order.descending()) ? 0L : 1L), 1, 0);
+            return;
+        }
         try (RangeScan scan = path.source().getKeyspace().openScan(timestamp)) {
             page.appendRow(
                     Row.of(
@@ -45,6 +54,46 @@ final class RowEstimator {
                                     : estimateRanges(scan)),
                     1,
                     0);
+        }
+    }
+
+    /** A range that ends within the sample is cheap to read, so it counts as a match. */
+    private boolean hasEarlyMatch(boolean isDescending) {
+        if (path.ranges().isEmpty()) {
+            return true;
+        }
+        Snapshot rows = table.getKeyspace().openSnapshot(timestamp);
+        Keyspace keyspace = path.source().getKeyspace();
+        KeyRange range = isDescending ? path.ranges().getLast() : path.ranges().getFirst();
+        int rowCount = 0;
+        if (!isDescending) {
+            try (RangeScan scan = keyspace.openScan(timestamp)) {
+                Cursor entry = skipTombstones(scan, scan.startRange(range.lower(), range.upper()));
+                for (; entry != null && !entry.isTombstone(); entry = skipTombstones(scan, scan.next())) {
+                    if (page.selectsRow(path.readRow(table, rows, entry), false)
+                            || ++rowCount == Probe.EarlyMatch.ROW_COUNT) {
+                        break;
+                    }
+                }
+            }
+            return rowCount < Probe.EarlyMatch.ROW_COUNT;
+        }
+        try (DescendingScan scan = keyspace.openDescendingScan(timestamp, range.lower(), range.upper())) {
+            for (int windowCount = 0; scan.getPosition() != null && windowCount < MAX_WINDOW_COUNT; windowCount++) {
+                for (DescendingScan.Entry entry : scan.readWindow()) {
+                    if (page.selectsRow(
+                                    path.readRow(
+                                            table,
+                                            rows,
+                                            entry.key(),
+                                            entry.value().get()),
+                                    false)
+                            || ++rowCount == Probe.EarlyMatch.ROW_COUNT) {
+                        return rowCount < Probe.EarlyMatch.ROW_COUNT;
+                    }
+                }
+            }
+            return true;
         }
     }
 

@@ -318,3 +318,6 @@ SELECT id FROM bench_trucks t WHERE depot_id < {10} AND EXISTS (SELECT FROM benc
 
 -- seen_range_per_truck
 SELECT truck_id, min(seen_at), max(seen_at) FROM bench_pings GROUP BY 1;
+
+-- oldest_in_transit
+SELECT id FROM bench_shipments WHERE status = {'in_transit'} ORDER BY created_at LIMIT 5;
