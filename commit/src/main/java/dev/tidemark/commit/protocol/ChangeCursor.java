@@ -73,7 +73,7 @@ public final class ChangeCursor {
     }
 
     /** Returns about the size of the change list {@code changes} with all its rows written out, as a worker stores them. */
-    public static long estimateStoredBytes(Bytes changes) {
+    static long estimateStoredBytes(Bytes changes) {
         long byteCount = changes.getLength();
         for (ChangeCursor cursor = new ChangeCursor(changes); cursor.advance(); ) {
             byteCount += EncodedChange.hasPatch(cursor.array, cursor.offset) ? cursor.length : 0;

@@ -12,8 +12,13 @@ import java.util.List;
  * @param changes a change list, see {@link ChangeCursor}
  * @param output the result of {@link StatementOutput#encode}
  * @param bounds those of some columns of {@code changes}
+ * @param storedBytes the {@link ChangeCursor#estimateStoredBytes} of {@code changes}, which would cost the sequencer a pass over them
  */
-public record EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds) {
+public record EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds, long storedBytes) {
+    public EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds) {
+        this(changes, output, bounds, ChangeCursor.estimateStoredBytes(changes));
+    }
+
     public EncodedEffect(Bytes changes, Bytes output) {
         this(changes, output, List.of());
     }

@@ -140,7 +140,7 @@ final class DiskAdmission {
         long byteCount =
                 (long) EntryWriter.OUTCOME_BYTES * request.transactions().size();
         for (EncodedEffect effect : effects) {
-            byteCount += ChangeCursor.estimateStoredBytes(effect.changes())
+            byteCount += effect.storedBytes()
                     + effect.output().getLength();
         }
         return request.stage() == null
