@@ -149,9 +149,18 @@ public final class EncodedChange {
 
     /** The same for the new row. */
     public boolean writeNewKey(ByteWriter key, int[] columns) {
-        return (flags & PATCH_BIT) == 0
-                ? writeKey(key, columns, array, newRowOffset, newRowLength)
-                : writeKey(key, columns, copyNewRow(openNewRow()), 0, newRowLength);
+        if ((flags & PATCH_BIT) == 0) {
+            return writeKey(key, columns, array, newRowOffset, newRowLength);
+        }
+        // Most updates keep the indexed columns, and the sequencer then need not build the new row.
+        for (int column : columns) {
+            ByteReader value = openValue(array, oldRowOffset, oldRowLength, column);
+            if (RowPatch.replacesValue(openNewRow(), value.getPosition() - oldRowOffset)) {
+                value = openValue(copyNewRow(openNewRow()), 0, newRowLength, column);
+            }
+            KeyCodec.writeEncodedValue(key, value);
+        }
+        return true;
     }
 
     public RowChange decode() {
@@ -216,12 +225,16 @@ public final class EncodedChange {
             return false;
         }
         for (int column : columns) {
-            ByteReader reader = new ByteReader(source, offset, length);
-            Objects.checkIndex(column, reader.readCount());
-            skipValues(reader, column);
-            KeyCodec.writeEncodedValue(key, reader);
+            KeyCodec.writeEncodedValue(key, openValue(source, offset, length, column));
         }
         return true;
+    }
+
+    private static ByteReader openValue(byte[] source, int rowOffset, int rowLength, int column) {
+        ByteReader reader = new ByteReader(source, rowOffset, rowLength);
+        Objects.checkIndex(column, reader.readCount());
+        skipValues(reader, column);
+        return reader;
     }
 
     private static void skipValues(ByteReader reader, int count) {

@@ -45,6 +45,20 @@ final class RowPatch {
         return true;
     }
 
+    /** Returns whether {@code patch} replaces the value that starts {@code valueOffset} bytes into the old row. */
+    static boolean replacesValue(ByteReader patch, int valueOffset) {
+        int offset = 0;
+        for (int copied = (int) patch.readUnsigned() - 1; copied >= 0; copied = (int) patch.readUnsigned() - 1) {
+            offset += copied;
+            if (offset >= valueOffset) {
+                return offset == valueOffset;
+            }
+            offset += (int) patch.readUnsigned();
+            patch.skip(patch.readCount());
+        }
+        return false;
+    }
+
     /** Consumes the patch at {@code patch}, and returns the new row. The old row is at {@code oldOffset}; {@code array} holds both. */
     static byte[] applyPatch(byte[] array, int oldOffset, ByteReader patch, int newLength) {
         byte[] row = new byte[newLength];
