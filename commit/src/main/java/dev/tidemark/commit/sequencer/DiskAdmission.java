@@ -140,8 +140,7 @@ final class DiskAdmission {
         long byteCount =
                 (long) EntryWriter.OUTCOME_BYTES * request.transactions().size();
         for (EncodedEffect effect : effects) {
-            byteCount += effect.storedBytes()
-                    + effect.output().getLength();
+            byteCount += effect.storedBytes() + effect.output().getLength();
         }
         return request.stage() == null
                 ? byteCount

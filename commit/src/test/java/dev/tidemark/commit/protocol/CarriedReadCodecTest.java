@@ -63,10 +63,10 @@ class CarriedReadCodecTest {
 
     @Test
     void storedSizeOfAnUpdateCoversBothRows() {
-        RowChange change = new RowChange(
-                KeyCodec.encode(1L), Row.of(1L, "x".repeat(1000), 0L), Row.of(1L, "x".repeat(1000), 1L));
-        EncodedEffect effect =
-                new EncodedEffect(ChangeCursor.encode(List.of(new TableChanges(1, false, List.of(change)))), Bytes.EMPTY);
+        RowChange change =
+                new RowChange(KeyCodec.encode(1L), Row.of(1L, "x".repeat(1000), 0L), Row.of(1L, "x".repeat(1000), 1L));
+        EncodedEffect effect = new EncodedEffect(
+                ChangeCursor.encode(List.of(new TableChanges(1, false, List.of(change)))), Bytes.EMPTY);
 
         assertThat(effect.changes().getLength()).isLessThan(1100);
         assertThat(effect.storedBytes()).isBetween(2000L, 2200L);
