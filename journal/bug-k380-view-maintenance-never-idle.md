@@ -27,7 +27,15 @@ It would also delay maintenance of the first write after an idle period by up to
 
 The cache of K154 reduced the reads of its idle views from 21,600 to 6,800 a second, but every copy still polls.
 
-**Open.** No wrong answer was seen. A fix should check once per gateway which tables changed, evaluate only the copies that read them, and advance the progress
-of all others in one transaction. Liveness should not depend on the latency of commits.
+**Fix.** After five steps without a change, a maintainer hands its copy to the gateway's `IdleCopies` and blocks. That reads the changes of each input table once
+per 100 ms for all such copies, resumes those whose inputs or catalog have changed, and advances the progress of the others in one transaction every 2 s.
+Any failure resumes them all. The first write after an idle period is therefore maintained as soon as before.
 
-**Test.** `KnownViewIssuesTest.maintenanceDoesNotPollUnchangedTablesForEachView` counts the reads of an idle node, and is expected to fail.
+With 300 copies of an aggregate of a join, one node used 0.28 cores instead of 0.82, 15 s after their creation. That is one run each, against a build before several other changes.
+The remainder includes the node's other idle work and its JIT compilation, which were not measured apart.
+
+**Not built.** A subscription to the log's feed would also remove that one read per table, but gateways without the worker role have no feed, and it carries rows, not a list of changed tables.
+Heartbeats are still commits. They no longer queue behind those of idle copies, but reassignment under pauses was not measured again.
+
+**Tests.** `ViewMaintenanceTest.idleHiddenTablesShareOneReadOfTheirInputAndResumeAfterAWrite`. The view simulations make a copy idle after one step, and catch
+`planted-bugs/view-idle-copy-misses-change.patch`.

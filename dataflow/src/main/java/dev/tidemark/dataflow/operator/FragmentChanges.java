@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import java.util.TreeSet;
+
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -102,6 +104,17 @@ public final class FragmentChanges {
      */
     public Set<Integer> getDivisibleTableIds() {
         return Collections.unmodifiableSet(divisibleTableIds);
+    }
+
+    /** Returns the tables whose rows determine those of the fragment, including the inputs of the views that it reads. */
+    public Set<Integer> collectInputTableIds() {
+        Set<Integer> tableIds = new TreeSet<>();
+        Plans.visitNodes(plan, node -> {
+            if (node instanceof Plan.Scan scan) {
+                tableIds.add(scan.tableId());
+            }
+        });
+        return tableIds;
     }
 
     /**

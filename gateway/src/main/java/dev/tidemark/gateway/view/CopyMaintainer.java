@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.view;
 
+import com.google.common.math.IntMath;
+
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -40,7 +42,7 @@ final class CopyMaintainer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CopyMaintainer.class);
 
     /** Progress advances this often without changes, so that readers scan little history and the cluster can discard it. */
-    private static final long MAX_IDLE_LAG_MICROS = 2_000_000;
+    static final long MAX_IDLE_LAG_MICROS = 2_000_000;
 
     /** A suspended copy is built again after this long, in case its inputs were corrected. */
     private static final long SUSPENSION_MICROS = TimeUnit.MINUTES.toMicros(10);
@@ -71,6 +73,12 @@ final class CopyMaintainer implements AutoCloseable {
     private long compiledVersion;
     private boolean needsRebuild;
     private boolean wasStepLarge;
+
+    /** The number of consecutive steps that reached the latest timestamp and found no change, and the end of the last. */
+    private int idleStepCount;
+
+    private long idleTimestamp;
+    private boolean hasStepWrittenRows;
     private DataflowLimits limits = DataflowLimits.DEFAULT;
 
     CopyMaintainer(
@@ -96,10 +104,27 @@ final class CopyMaintainer implements AutoCloseable {
 
     /** Brings the copy toward the latest timestamp. It reads the progress anew, so it may follow any failure. */
     void advanceCopy() {
+        int previousIdleStepCount = idleStepCount;
+        idleStepCount = 0;
         limits = coordinator.getResources().openLimits(() -> cancellation);
         try (MemoryContext memory = limits.memory()) {
             memory.run(this::advanceWithinLimits);
         }
+        if (idleStepCount > 0) {
+            idleStepCount = IntMath.saturatedAdd(previousIdleStepCount, 1);
+        }
+    }
+
+    /** Returns the state in which {@link IdleCopies} can take over, if at least the last {@code minStepCount} steps have found no change. */
+    IdleCopies.@Nullable Copy findIdleState(int minStepCount) {
+        return idleStepCount >= minStepCount && changes != null && hold instanceof HistoryHold current
+                ? new IdleCopies.Copy(copy.id(), compiledVersion, changes.collectInputTableIds(), current, idleTimestamp)
+                : null;
+    }
+
+    /** Makes the copy take several steps before it is idle again, because its inputs may change without affecting it. */
+    void resetIdleState() {
+        idleStepCount = 0;
     }
 
     private void advanceWithinLimits() {
@@ -195,6 +220,10 @@ final class CopyMaintainer implements AutoCloseable {
         long changeCount = source.getChangeCount() - firstChangeCount;
         wasStepLarge = changeCount > MAX_SERIAL_ROW_COUNT / 2;
         catchUpPolicy.recordStep(stepEnd - progress, changeCount);
+        if (changeCount == 0 && !hasStepWrittenRows && stepEnd == latestTimestamp) {
+            idleStepCount = 1;
+            idleTimestamp = stepEnd;
+        }
     }
 
     /** Commits the sum of the changes that each of {@code sources} yields. */
@@ -236,6 +265,7 @@ final class CopyMaintainer implements AutoCloseable {
     private void commitRows(UpdateCursor additiveRows, WideningGuard guard, OptionalLong progress, long timestamp) {
         try (additiveRows) {
             List<Update> firstBatch = additiveRows.next();
+            hasStepWrittenRows = firstBatch != null;
             if (firstBatch != null) {
                 UpdateCursor counted = Cursors.mapUpdates(
                         Cursors.concatenate(List.of(UpdateCursor.of(firstBatch), additiveRows)),

@@ -63,6 +63,13 @@ final class ProgressWriter {
         commitStatements(List.of(createStatement(expected.isPresent() ? UPDATE : INSERT, key, expected, timestamp)));
     }
 
+    /** Like {@link #compareAndSet}, for all rows of {@code expectedByKey} in one transaction. */
+    void compareAndSetAll(Map<Integer, Long> expectedByKey, long timestamp) {
+        commitStatements(expectedByKey.entrySet().stream()
+                .map(row -> createStatement(UPDATE, row.getKey(), OptionalLong.of(row.getValue()), timestamp))
+                .toList());
+    }
+
     /** Like {@link #compareAndSet}, and adds {@code additiveRows} to the table {@code tableId} in the same transaction. */
     void commitRows(int tableId, UpdateCursor additiveRows, OptionalLong expected, long timestamp) {
         commitStatements(List.of(

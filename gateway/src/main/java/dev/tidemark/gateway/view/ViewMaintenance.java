@@ -41,6 +41,9 @@ public final class ViewMaintenance implements AutoCloseable {
     /** The pause between two transactions of one copy. Readers catch up on the changes of about this long. */
     private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(100);
 
+    /** After this many steps without a change, a copy waits until {@link IdleCopies} finds one. */
+    private static final int MIN_IDLE_STEP_COUNT = 5;
+
     private record RunningCopy(CopyMaintainer maintainer, PeriodicTask task) {}
 
     private final Coordinator coordinator;
@@ -48,6 +51,8 @@ public final class ViewMaintenance implements AutoCloseable {
     private final PeriodicTask task = new PeriodicTask("view-assignment");
     private final Cancellation cancellation = task.getCancellation();
     private final ProgressWriter writer;
+    private final PeriodicTask idleTask = new PeriodicTask("view-inputs");
+    private final IdleCopies idleCopies;
     private final Map<Integer, RunningCopy> runningCopies = new ConcurrentHashMap<>();
 
     private final int heartbeatKey;
@@ -64,6 +69,7 @@ public final class ViewMaintenance implements AutoCloseable {
         this.coordinator = coordinator;
         this.meters = meters;
         this.writer = new ProgressWriter(coordinator, cancellation);
+        this.idleCopies = new IdleCopies(coordinator, idleTask.getCancellation());
     }
 
     /** Starts in the background; it does not wait for the cluster. */
@@ -74,6 +80,8 @@ public final class ViewMaintenance implements AutoCloseable {
         meters.counter(CopyMaintainer.BUILDS_METRIC);
         meters.counter(CopyMaintainer.ROWS_METRIC);
         maintenance.task.start(CHECK_DELAY, maintenance::reconcileCopies, () -> maintenance.stopCopiesExcept(Set.of()));
+        maintenance.idleTask.start(
+                MAINTENANCE_DELAY, () -> maintenance.idleCopies.checkInputs(CopyMaintainer.MAX_IDLE_LAG_MICROS), () -> {});
         return maintenance;
     }
 
@@ -155,8 +163,22 @@ public final class ViewMaintenance implements AutoCloseable {
                 new PeriodicTask("view-maintenance-" + fragment.table().name());
         CopyMaintainer maintainer = new CopyMaintainer(
                 coordinator, copyTask.getCancellation(), fragment.table().id(), copy, meters);
-        copyTask.start(MAINTENANCE_DELAY, maintainer::advanceCopy, maintainer::close);
+        copyTask.start(MAINTENANCE_DELAY, () -> maintainCopy(maintainer, copyTask.getCancellation()), maintainer::close);
         return new RunningCopy(maintainer, copyTask);
+    }
+
+    /** Runs one step, after waiting for a change if the copy is idle. */
+    private void maintainCopy(CopyMaintainer maintainer, Cancellation copyCancellation) {
+        if (maintainer.findIdleState(MIN_IDLE_STEP_COUNT) instanceof IdleCopies.Copy idle) {
+            idleCopies.addCopy(idle);
+            try {
+                copyCancellation.await(idle.getResumption());
+            } finally {
+                idle.resumeMaintenance();
+            }
+            maintainer.resetIdleState();
+        }
+        maintainer.advanceCopy();
     }
 
     private void stopCopiesExcept(Set<Integer> tableIds) {
@@ -180,5 +202,6 @@ public final class ViewMaintenance implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+        idleTask.close();
     }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.view;
 
+import java.util.Map;
+
+import java.util.HashMap;
+
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -16,9 +20,12 @@ public final class SimulatedMaintainer {
     public static final String SESSION_PREFIX = "view-maintenance-";
 
     private final List<CopyMaintainer> maintainers = new ArrayList<>();
+    private final Map<CopyMaintainer, IdleCopies.Copy> idleStates = new HashMap<>();
+    private final IdleCopies idleCopies;
 
     public SimulatedMaintainer(Coordinator coordinator) {
         Cancellation cancellation = new Cancellation();
+        idleCopies = new IdleCopies(coordinator, cancellation);
         coordinator.refreshCatalog(cancellation).views().values().stream()
                 .flatMap(view -> view.listFragments().stream())
                 .filter(fragment -> !fragment.local())
@@ -29,10 +36,25 @@ public final class SimulatedMaintainer {
                                 coordinator, cancellation, fragment.table().id(), copy, new SimpleMeterRegistry()))));
     }
 
-    /** Advances one of the stored copies, unless another gateway does so first or the outcome is unknown. */
+    /**
+     * Advances one of the stored copies, unless another gateway does so first or the outcome is unknown. One step without a change makes a
+     * copy idle, and idle copies advance at every check.
+     */
     public void advanceAnyCopy(SplittableRandom random) {
         try {
-            maintainers.get(random.nextInt(maintainers.size())).advanceCopy();
+            CopyMaintainer maintainer = maintainers.get(random.nextInt(maintainers.size()));
+            if (idleStates.containsKey(maintainer)) {
+                idleCopies.checkInputs(0);
+                if (!idleStates.get(maintainer).getResumption().isDone()) {
+                    return;
+                }
+                idleStates.remove(maintainer);
+            }
+            maintainer.advanceCopy();
+            if (maintainer.findIdleState(1) instanceof IdleCopies.Copy idle) {
+                idleStates.put(maintainer, idle);
+                idleCopies.addCopy(idle);
+            }
         } catch (SqlException e) {
             if (!ProgressWriter.isLostRace(e) && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 throw e;

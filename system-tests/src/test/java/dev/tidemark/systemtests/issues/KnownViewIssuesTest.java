@@ -58,27 +58,4 @@ class KnownViewIssuesTest {
                             .doesNotThrowAnyException());
         }
     }
-
-    @Test
-    void maintenanceDoesNotPollUnchangedTablesForEachView() throws Exception {
-        int viewCount = 20;
-        try (TestCluster cluster = TestCluster.start(1);
-                Connection client = cluster.connect()) {
-            executeAll(client, "CREATE TABLE items (id int PRIMARY KEY, parent_id int)");
-            for (int index = 0; index < viewCount; index++) {
-                executeAll(
-                        client,
-                        "CREATE MATERIALIZED VIEW counts_" + index
-                                + " AS SELECT count(*) FROM items a JOIN items b ON b.parent_id = a.id");
-            }
-            TestCluster.waitUntil(
-                    "the hidden tables are being built",
-                    () -> sumCounter(cluster, "tidemark_view_builds_total") >= viewCount);
-            double firstReadCount = sumCounter(cluster, "tidemark_worker_reads_total");
-            Thread.sleep(Duration.ofSeconds(2));
-            double idleReadCount = sumCounter(cluster, "tidemark_worker_reads_total") - firstReadCount;
-
-            allowFailure("K380", () -> assertThat(idleReadCount).isLessThan(10 * viewCount));
-        }
-    }
 }

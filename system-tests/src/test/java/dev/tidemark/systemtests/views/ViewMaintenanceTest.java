@@ -1,5 +1,9 @@
 package dev.tidemark.systemtests.views;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+
+import java.time.Duration;
+
 import static dev.tidemark.systemtests.fixture.Queries.countRows;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +49,38 @@ class ViewMaintenanceTest extends ThreeNodeFixture {
                 assertThat(countRows(connection, "SELECT * FROM loads" + index))
                         .isEqualTo(countRows(connection, createDefinition(index)));
             }
+        }
+    }
+
+    /** Each polling copy would read at least 20 times a second. */
+    @Test
+    void idleHiddenTablesShareOneReadOfTheirInputAndResumeAfterAWrite() throws Exception {
+        int viewCount = 20;
+        try (TestCluster singleNode = TestCluster.start(1);
+                Connection connection = singleNode.connect()) {
+            executeAll(connection, "CREATE TABLE items (id int PRIMARY KEY, parent_id int)");
+            for (int index = 0; index < viewCount; index++) {
+                executeAll(
+                        connection,
+                        "CREATE MATERIALIZED VIEW counts_" + index
+                                + " AS SELECT count(*) FROM items a JOIN items b ON b.parent_id = a.id");
+            }
+            TestCluster.waitUntil(
+                    "the hidden tables are being built",
+                    () -> ViewMetrics.sumCounter(singleNode, "tidemark_view_builds_total") >= viewCount);
+            TestCluster.waitUntil("maintenance is idle", () -> {
+                double firstReadCount = ViewMetrics.sumCounter(singleNode, "tidemark_worker_reads_total");
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                return ViewMetrics.sumCounter(singleNode, "tidemark_worker_reads_total") - firstReadCount < 10 * viewCount;
+            });
+
+            double firstRowCount = ViewMetrics.sumCounter(singleNode, "tidemark_view_rows_written_total");
+            executeAll(connection, "INSERT INTO items VALUES (1, 1), (2, 1)");
+            TestCluster.waitUntil(
+                    "each maintainer has written its group",
+                    () -> ViewMetrics.sumCounter(singleNode, "tidemark_view_rows_written_total") >= firstRowCount + viewCount);
+            assertThat(countRows(connection, "SELECT * FROM counts_0"))
+                    .isEqualTo(countRows(connection, "SELECT 2::bigint"));
         }
     }
 
