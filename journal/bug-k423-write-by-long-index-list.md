@@ -9,6 +9,12 @@ A read with many matches has the same cost for each page of 256 KB.
 
 **Failed attempt.** The gateway evaluated such a write, so that a request covers several partitions. In one run on three busy cores it took 15 s instead of 25 s, and beside a writer it still timed out after 25 s. The change was undone.
 
-**Open.** A fix must divide the list among requests, also in catch-ups, or scan a partition that has fewer rows than the list has keys.
+**Fix, in part.** A partition with at most four rows for each of 1,024 or more keys is scanned, and the keys are neither sorted nor sought. On one node
+with four cores, one run each and 200,000 values, the UPDATE took 2.2 s instead of 5.1 on 40,000 rows, and 5.2 s instead of 6.6 on 2 million.
+The earlier figures are from a build before several other changes. With 30,000 values on 2 million rows, which still uses the index, it took 0.8 to 1.1 s
+against 0.5 s; that difference was not traced. Three nodes were not measured again.
 
-**Test.** An expected failure in `KnownKeyListIssuesTest`.
+**Open.** Every page still receives and hashes the whole list. A profile on 2 million rows shows most of the time in scans, in both the look-up pool and the
+pool for writes, and a read of changes still sorts the keys. A full fix must divide the list among requests, also in catch-ups.
+
+**Tests.** `KeyListReadTest`, and an expected failure in `KnownKeyListIssuesTest`, which now passes on an idle machine.

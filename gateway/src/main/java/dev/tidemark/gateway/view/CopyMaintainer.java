@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.view;
 
 import com.google.common.math.IntMath;
-
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -118,7 +117,8 @@ final class CopyMaintainer implements AutoCloseable {
     /** Returns the state in which {@link IdleCopies} can take over, if at least the last {@code minStepCount} steps have found no change. */
     IdleCopies.@Nullable Copy findIdleState(int minStepCount) {
         return idleStepCount >= minStepCount && changes != null && hold instanceof HistoryHold current
-                ? new IdleCopies.Copy(copy.id(), compiledVersion, changes.collectInputTableIds(), current, idleTimestamp)
+                ? new IdleCopies.Copy(
+                        copy.id(), compiledVersion, changes.collectInputTableIds(), current, idleTimestamp)
                 : null;
     }
 

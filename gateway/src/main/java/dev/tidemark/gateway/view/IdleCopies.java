@@ -1,26 +1,24 @@
 package dev.tidemark.gateway.view;
 
-import java.util.LinkedHashMap;
-
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.HistoryHold;
-import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.sql.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.ArrayList;
 
 /**
  * Watches the inputs of a gateway's stored copies that have stopped changing, in place of their maintainers. A check reads the changes of

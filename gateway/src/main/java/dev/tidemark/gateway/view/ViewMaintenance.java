@@ -81,7 +81,9 @@ public final class ViewMaintenance implements AutoCloseable {
         meters.counter(CopyMaintainer.ROWS_METRIC);
         maintenance.task.start(CHECK_DELAY, maintenance::reconcileCopies, () -> maintenance.stopCopiesExcept(Set.of()));
         maintenance.idleTask.start(
-                MAINTENANCE_DELAY, () -> maintenance.idleCopies.checkInputs(CopyMaintainer.MAX_IDLE_LAG_MICROS), () -> {});
+                MAINTENANCE_DELAY,
+                () -> maintenance.idleCopies.checkInputs(CopyMaintainer.MAX_IDLE_LAG_MICROS),
+                () -> {});
         return maintenance;
     }
 
@@ -163,7 +165,8 @@ public final class ViewMaintenance implements AutoCloseable {
                 new PeriodicTask("view-maintenance-" + fragment.table().name());
         CopyMaintainer maintainer = new CopyMaintainer(
                 coordinator, copyTask.getCancellation(), fragment.table().id(), copy, meters);
-        copyTask.start(MAINTENANCE_DELAY, () -> maintainCopy(maintainer, copyTask.getCancellation()), maintainer::close);
+        copyTask.start(
+                MAINTENANCE_DELAY, () -> maintainCopy(maintainer, copyTask.getCancellation()), maintainer::close);
         return new RunningCopy(maintainer, copyTask);
     }
 

@@ -1,9 +1,5 @@
 package dev.tidemark.gateway.view;
 
-import java.util.Map;
-
-import java.util.HashMap;
-
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -11,7 +7,9 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Lets a simulation drive the real maintainers of one gateway, one step at a time and without their threads. */

@@ -1,17 +1,15 @@
 package dev.tidemark.systemtests.views;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-
-import java.time.Duration;
-
 import static dev.tidemark.systemtests.fixture.Queries.countRows;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,14 +69,16 @@ class ViewMaintenanceTest extends ThreeNodeFixture {
             TestCluster.waitUntil("maintenance is idle", () -> {
                 double firstReadCount = ViewMetrics.sumCounter(singleNode, "tidemark_worker_reads_total");
                 Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
-                return ViewMetrics.sumCounter(singleNode, "tidemark_worker_reads_total") - firstReadCount < 10 * viewCount;
+                return ViewMetrics.sumCounter(singleNode, "tidemark_worker_reads_total") - firstReadCount
+                        < 10 * viewCount;
             });
 
             double firstRowCount = ViewMetrics.sumCounter(singleNode, "tidemark_view_rows_written_total");
             executeAll(connection, "INSERT INTO items VALUES (1, 1), (2, 1)");
             TestCluster.waitUntil(
                     "each maintainer has written its group",
-                    () -> ViewMetrics.sumCounter(singleNode, "tidemark_view_rows_written_total") >= firstRowCount + viewCount);
+                    () -> ViewMetrics.sumCounter(singleNode, "tidemark_view_rows_written_total")
+                            >= firstRowCount + viewCount);
             assertThat(countRows(connection, "SELECT * FROM counts_0"))
                     .isEqualTo(countRows(connection, "SELECT 2::bigint"));
         }

@@ -9,6 +9,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.table.DeltaTarget;
 import dev.tidemark.worker.table.DerivedKeys;
 import dev.tidemark.worker.table.DerivedKeyspace;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the {@link ReadPath} of one request for each partition. It converts the keys of the request once. Not thread-safe. */
 final class ReadPathSelector {
+    private static final int MIN_SCANNED_KEY_COUNT = 1024;
+
+    /** Sorting and seeking one key costs about as much as testing this many rows. */
+    private static final int ROWS_PER_KEY = 4;
+
     private final ReadSpec spec;
     private final ReadSpec.@Nullable StoredAccumulation stored;
     private final int partitionCount;
@@ -70,6 +76,10 @@ final class ReadPathSelector {
             return paths.computeIfAbsent(aggregate.getId(), _ -> createAggregatePath(aggregate, condition))
                     .replaceSource(aggregate);
         }
+        if (token == null && hasMoreKeysThanRows(table)) {
+            return paths.computeIfAbsent(table.getId(), _ -> createRowPath(definition, table))
+                    .replaceSource(table);
+        }
         if (indexPath != null
                 && findSource(table, indexPath.source().getId()) instanceof SecondaryIndex index
                 && isUsable(index, firstTimestamp, lastTimestamp, token)) {
@@ -92,6 +102,16 @@ final class ReadPathSelector {
 
     private boolean holdsSelectedRows(SecondaryIndex index) {
         return index.selector() == null || index.definition().coversRows(LinearPlan.listSafeConjuncts(spec.filter()));
+    }
+
+    /** Returns whether testing each row of the partition is cheaper than sorting the keys of the condition and seeking them in an index. */
+    private boolean hasMoreKeysThanRows(StoredTable table) {
+        int keyCount = ReadExecution.countKeys(spec.condition());
+        return keyCount >= MIN_SCANNED_KEY_COUNT
+                && table.getKeyspace().getLayers().stream()
+                                .mapToLong(Layer::getEntryCount)
+                                .sum()
+                        <= (long) ROWS_PER_KEY * keyCount;
     }
 
     private static @Nullable DeltaTarget findSource(StoredTable table, int id) {

@@ -56,7 +56,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
     private static final int CHECKPOINT_ROWS = 400_000;
     private static final int CHECKPOINT_COUNT = 15;
     private static final int RETAINED_CHECKPOINT_COUNT = 6;
-    private static final int READ_COUNT = 100_000;
+    private static final int READ_COUNT = 50_000;
     private static final int ROWS_PER_AMOUNT = 20;
     private static final int CATEGORY_COUNT = 500;
     private static final int LABEL_COUNT = 4;
@@ -146,10 +146,14 @@ public final class WorkerBenchmark implements ReplicaLookup {
                         readRows(ReadSpec.of(ITEMS_ID, selectValue(AMOUNT, 2 * drawAmountIndex()))), ROWS_PER_AMOUNT));
         measureRead("index-miss", this::readAbsentAmount);
         measureRead("groups", this::readGroups);
-        measureRead("page", this::readPage);
+        measureRead("page", READ_COUNT / 10, this::readPage);
     }
 
     private void measureRead(String name, Runnable read) throws Exception {
+        measureRead(name, READ_COUNT, read);
+    }
+
+    private void measureRead(String name, int readCount, Runnable read) throws Exception {
         timer.measurePhase(
                 name, READ_COUNT, () -> IntStream.range(0, READ_COUNT).forEach(_ -> read.run()));
     }
