@@ -85,3 +85,8 @@ and from referring to their own changes for carried rows and probed keys; these 
 - **A relayed feed.** A follower sends each of its workers only that worker's partitions, so with three replicas of each, the two followers each send 1.5 times the log: 52 MB/s on the peak day, and less than the leader's 69. A relay would delay reads by a hop without relieving the busiest machine.
 
 The window in bytes and the feed's cache now follow the rate, and a worker prefers a follower of its own zone. These have unit tests, and have not run on separate machines.
+
+## The Kafka example
+
+CI runs it with the client library's test double, because a broker needs 45 jars. One run against a Kafka 4.1.1 broker, with two consumers on four partitions of which one was killed and
+restarted, stored each of 300,000 records once.
