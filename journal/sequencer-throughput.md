@@ -68,6 +68,8 @@ pairs the two updates of a point UPDATE without a hash table.
 
 ## Why not stripes
 
+The tail was [sharded later](sharded-tail.md).
+
 One thread now carries the required load with a third of its time to spare. Stripes would not help the most expensive part: folds are over a third of the profile, and those of a hot
 row are serial whatever the number of stripes. A pipeline or an index read spans all shards of the tail, so each would need a second ordering step, in a
 commit path whose latency is the main target. Stripes were not built, so these are arguments and not measurements.

@@ -1,0 +1,75 @@
+# Bounds, folds by row, shards and overload in the sequencer
+
+## Problem
+
+The peak day needs a leader with a reserve: 2.5 times its load, with no thread over 80% busy. That is 127,000 commits/s with 159,000 transactions, of which
+37,000 are folded, and a million events. `SequencerBenchmark` put the ordering thread at 0.75 to 0.89 cores, and each expiry stalled it for 4.6 ms.
+
+Its profile had 29% in folds by row, 20% in folds as a whole (INSERT ... SELECT and the subquery), 16% in finding conflicts, 12% in appending, and about 8% in first touches
+of a request. The [roofline](sequencer-throughput.md#roofline) is about 0.3 cores.
+
+## Results
+
+Cores per second of load, on a quiet 32-vCPU EPYC machine with a steal below 0.1%. Each figure is the median of five replays, and all three runs are listed. *Saturated* replays
+as fast as it can, and *paced* in real time, so that threads sleep between entries. The ordering thread's figure includes its spinning for the shards.
+
+| Variant | Requests per entry | Ordering thread | Busiest shard |
+|---|---|---|---|
+| Before, saturated | 128 | 0.81, 0.75, 0.89 | |
+| Bounds and folds by row, saturated | 128 | 0.61, 0.62, 0.84 | |
+| The same, paced | 64 | 0.88, 0.96, 0.87 | |
+| 4 shards, paced | 64 | 0.85, 0.81, 0.90 | 0.54, 0.59, 0.54 |
+| The same, and shards never spin | 64 | 0.95, 1.14, 0.99 | 0.31, 0.35, 0.41 |
+| The same, and shards always spin | 64 | 0.60, 0.70, 0.71 | 0.95, 0.92, 0.92 |
+| 4 shards, paced | 128 | 0.72, 0.80, 0.77 | 0.41, 0.45, 0.41 |
+| 4 shards, saturated | 256 | 0.49, 0.59, 0.57 | 0.35, 0.37, 0.42 |
+| 6 shards, saturated; the third run timed out | 256 | 0.76, 0.53 | 0.33, 0.28 |
+
+Entry layout took 0.26 to 0.50 cores. The benchmark's decoding threads changed between the first row and the others, from one to three.
+
+## Each change
+
+| Change | Gain by itself |
+|---|---|
+| Bounds of a statement's indexed columns | Staged commits take 1.1 to 1.5 ms per second instead of 17 to 19, so an expiry stalls others for 0.3 ms. That is 2% of the thread |
+| A ring for transaction ids; a tail of 1 GiB on a dedicated replica | No CPU time. 128 MiB span about 0.3 s of this load, and a timed id needs up to 0.25 s |
+| Copies and guards by row | Folds as a whole fell from 21.8% of the profile to 3.9%, and those by row rose from 27.6% to 42%. Only 1 in 200 folds is still whole, which shards need |
+| One charge per expression, and fewer look-ups per evicted row and conflict | Measured only with the above. Evaluating rows was 13% of the profile before |
+| Shards | The table above: nothing with runs of 64, and 10 to 30% with runs of 256 |
+
+## Shards
+
+A task per shard folds and appends its keys of a run of requests, speculatively. The ordering thread follows the tasks, and commits the sum of their folds with the code of any other request.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where are ids, disks and reservations checked? | Before the run; in each shard; after the fold | After the fold. Anything but a commit rolls the shards back, so one mechanism covers declined folds, duplicates within a run and reservations |
+| Who holds the rows that a fold inserts? | The shard of their key, after the run; row ids that hash to the folding shard; a ring of the ordering thread | The last. The first breaks the order of timestamps in a ring. With the second, a shard must tell another to drop the old copy |
+| How does a fold find the copy of a stale row? | The gateway sends source keys; evaluate the old version too | The second, so that a request without a conflict costs nothing more |
+| Folds as a whole | Always serial; in a shard that has all conflicts and changes | The second, which takes ten lines and covers counters by upsert |
+| An index unlinks superseded entries | Undo that; rebuild the index; never unlink for a speculative change | The last. A rebuild would take about 1 ms |
+
+**Wrong guess: we expected twice the capacity.** The model was a quarter of a core for ordering and a fifth for each of four shards. But the shards' total is 2.3 times the work that they take over.
+Each reads the whole of a request with many keys from another core's cache, and waking them delays a run by 100 to 200 µs. The ordering thread still has a third of the serial work: ids, replies, merging patches,
+copied rows, and the requests that run serially. So the threshold rose from 32 requests to 96. Shards that always spin gain 20% more at short runs, for four cores of eight, and were rejected.
+
+Not built: runs without a barrier between them, which would hide the wake-ups and the imbalance. The ordering thread would have to end entries and serve other requests while the shards are ahead of it.
+
+## Overload
+
+| Feedback | Measurement | Fix |
+|---|---|---|
+| Older snapshots fold more often | From 20 to 200 ms the folds rise from 37,000 to 50,000/s. The cost, on a loaded machine, was 1.1 to 1.6 cores at 200 ms and 1.2 to 1.3 at 20 | Small commits go first, so the queue forms in front of ingest |
+| A read by index that is older than its index scanned 32,768 changes, twice, and then got a mismatch | 230,000 UPDATEs/s with snapshots 450 ms old: 11.8 and 14.8 cores | Every read leaves the index current, and it remembers what it cannot reach: 1.4 and 1.5 cores |
+| A chunk waited for an entry that commits had not filled, which under overload never comes | Found by reading | It waits for three entries at most |
+| A new leader allocated its tail, and ran code that 3,000 samples had not compiled | The peak day on a JVM that has only ordered samples, first 250 ms: 0.98, 1.32 and 1.57 cores | Followers allocate it, and order 40 copies of a sample: 0.93, 0.94 and 0.93 |
+
+These ran on a machine with a load average of 30 to 70, where a warm thread takes about 0.45 cores for the peak day. In the first of the three pairs the new warm-up was the slower one after 250 ms.
+It costs a follower no more than before, because compiling the sample's plans dominates. **A new leader is still about half as fast in its first quarter second.** The rate past saturation was not measured on a cluster.
+
+Two attempts at the index failed, and left 7 cores. The first refused only reads from before an evicted entry. The second also remembered an exhausted budget, but only for a rebuild, while the cost came from an index
+that no successful read advanced.
+
+## Tests that missed
+
+Two planted bugs survived the first random test of guards and copies, which rarely drew a changed join column or a read of the copies. Its templates now include both.
