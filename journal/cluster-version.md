@@ -83,3 +83,6 @@ A node also stores the version in its data directory. Otherwise an earlier relea
 `.ci/check-rolling-upgrade` builds a second release from a patch that adds a call, a component of a log record and another result of `md5`. It follows the manual's steps while a session on another
 gateway writes, goes back on one node, commits a transaction across the raise, and compares a view over `md5` with its table throughout. The history checker then repeats the upgrade between kills.
 With the new component written before the raise, the check fails where a node goes back.
+
+At first it ran beside all other stages of CI. At a load average of 180 on 32 cores the checker then reported two starved sweeps, both joined with a `max()` view, which is the open bug K58.
+No limit of the checker was changed. The check now follows that of the archive, so that only one history runs at a time.

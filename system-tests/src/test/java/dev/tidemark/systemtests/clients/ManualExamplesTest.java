@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs every {@code sql} block of the README and the manual through psql. */
 class ManualExamplesTest extends ThreeNodeFixture {
     private static final Pattern SQL_BLOCK = Pattern.compile("^```sql\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
-    private static final String DROP_OBJECTS = "DROP TABLE IF EXISTS shipments, reroutes, holds, jobs CASCADE";
+    private static final String DROP_OBJECTS =
+            "DROP TABLE IF EXISTS shipments, reroutes, holds, jobs, example_offsets, example_events CASCADE";
 
     @TempDir
     private Path directory;
@@ -43,6 +44,8 @@ class ManualExamplesTest extends ThreeNodeFixture {
                         "CREATE TABLE shipments (id bigint PRIMARY KEY, truck_id bigint, depot_id int, dock int, status text)",
                         "CREATE TABLE reroutes (shipment_id bigint, to_depot_id int)",
                         "CREATE TABLE holds (shipment_id bigint)",
+                        "CREATE TABLE example_offsets (topic text, kafka_partition int, next_offset bigint)",
+                        "CREATE TABLE example_events (id text, status text)",
                         "CREATE TABLE jobs (id int PRIMARY KEY, owner text)");
                 output.append(runExamples(page));
             }
