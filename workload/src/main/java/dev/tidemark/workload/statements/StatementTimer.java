@@ -90,6 +90,7 @@ final class StatementTimer implements AutoCloseable {
         for (long totalNanos = 0;
                 durations.size() < repeatCount && totalNanos < MAX_TOTAL_NANOS;
                 totalNanos += durations.getLast()) {
+            commitUnrelatedRow();
             long startNanos = System.nanoTime();
             execution.execute();
             durations.add(System.nanoTime() - startNanos);
@@ -98,6 +99,15 @@ final class StatementTimer implements AutoCloseable {
                 ? explainExaminedRows(template)
                 : metricsUrls.isEmpty() ? -1 : (sumScannedRows() - initialRowCount) / durations.size();
         return new Measurement(result, Quantiles.median().compute(durations) / 1e6, examinedRowCount);
+    }
+
+    /** A gateway evaluates equal queries at one timestamp only once, which on an idle cluster would hide their cost. */
+    private void commitUnrelatedRow() throws SQLException {
+        if (dialect == Dialect.TIDEMARK) {
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("INSERT INTO bench_ticks VALUES (1)");
+            }
+        }
     }
 
     private static List<String> readResult(Statement statement, boolean hasRows) throws SQLException {

@@ -1,5 +1,6 @@
 -- {N} is the number of shipments. Shipment n was created n seconds after the start of 2027.
-DROP TABLE IF EXISTS bench_shipments, bench_customers, bench_depots, bench_trucks, bench_pings, bench_jobs, bench_corrections CASCADE;
+DROP TABLE IF EXISTS bench_shipments, bench_customers, bench_depots, bench_trucks, bench_pings, bench_jobs, bench_corrections, bench_ticks CASCADE;
+CREATE TABLE bench_ticks (tick int);
 CREATE TABLE bench_depots (id int PRIMARY KEY, name text NOT NULL, region text NOT NULL);
 CREATE TABLE bench_trucks (id int PRIMARY KEY, depot_id int NOT NULL, plate text NOT NULL UNIQUE, inspected_at timestamptz);
 CREATE TABLE bench_customers (id int PRIMARY KEY, email text NOT NULL, name text NOT NULL, is_key_account boolean NOT NULL);

@@ -1,0 +1,55 @@
+# Choosing plans by the data
+
+**Problem.** Release 0.4.0 gave every table 10 million rows and every index key 22. With an index on `status`, an UPDATE of 22 ids read 22 rows and one
+of 23 ids read 979,029. A join with a table of 100 rows scanned the large one. Index directions and `WHERE` were ignored, and a LIMIT stopped no read
+below an aggregate, a window or a view.
+
+## Where the knowledge comes from
+
+| Option | For | Against |
+|---|---|---|
+| Histograms, refreshed in the background | No call during a statement | A task, a stored format and a staleness rule. Wrong exactly where this workload reads: the newest minutes, a queue, a table that was just loaded |
+| Switch plans once an estimate proves wrong | Needs no estimate | A live dataflow has a read set, and may have staged chunks by then |
+| **Dive into the indexes of one partition** | Always current, sees the parameter, stores nothing. Hashing makes a partition a uniform sample | One more round trip for a statement that has alternatives and new values |
+
+Only the last was built. A dive counts 16 live entries and takes the rest from block indexes and skip list levels, because those alone count the tombstones of a queue.
+
+The planner stays a pure function. Its first run lists the probes that could change the plan, and the results, rounded to powers of 4, extend the key of the plan cache.
+A portal keeps its results, so planning again after DDL gives the same plan, and no 40001. Conditions on parameters (`$1 IS NULL OR ...`, whether `status = $1` implies
+a partial index) are probes too, which the gateway answers alone. A statement without alternatives has no probes. A point write with `NOT EXISTS` has one, the size of a
+typical key, which is measured once in 5 s.
+
+**Ties.** A LIMIT broke ties by the primary key over a scan, and by the columns in join order otherwise, so a choice would have changed results. `LimitOrders` now fixes
+the order before any choice. Without ORDER BY it is that of the index that wins without counts, which also makes a retention loop linear for random keys.
+
+## Access paths
+
+| Decision | Rejected |
+|---|---|
+| Replicas derive key ranges from the bound filter. This covers lists with ranges, joins with ranges, long ORs and the stronger of two bounds | A key condition with several ranges, which the sequencer's tail, read sets and overlays would all have had to learn |
+| Entries stay ascending, and a skip scan serves any directions, also in the indexes of earlier releases. The same reader returns the first rows of each group | Inverted key bytes: every key condition, range deletion and stored reference would have needed the directions |
+| A partial index holds only its rows. The planner adds its condition to the filter, and replicas compare conjuncts | A complete index with the predicate's columns in front, which cannot serve `status <> 'delivered'` |
+| A page of a view takes a last key from the ends of the stored copies, and reads the view as usual up to it | Top rows of additive rows, which are not exact before the corrections are applied |
+
+## Wrong guesses
+
+- With counts but no notion of LIMIT, the newest page of a join would start with the small table. Join orders are compared with a row goal.
+- A real partial index took away a path that 0.4.0 had: a query without the predicate scanned 100,000 rows. A skip scan over a first column with few values now serves it if another index has the column second.
+- The cost of an ordered scan assumes evenly spread matches. For the oldest rows of a status that only new rows have, that reads the table; PostgreSQL took 180 to 320 ms for it on 3 million rows. A probe now looks at the first 512 rows.
+- Sharing a cutoff among the partitions of a request gained nothing at first (240 rows for a page of 20), because a read without a condition was sent as one bulk request for each partition. As one request it reads 83.
+- A domain of a domain has the same column ids as its copy, so the outer filter did not reach it, and an as-of join read 129,859 rows for one.
+- The first benchmark repeated a statement at one timestamp, and the gateway answered some repeats from its cache in 0.1 ms. It now commits a row in between.
+
+## Gains, each in rows examined
+
+| Change | Statement | Before | After |
+|---|---|---|---|
+| Join keys imply `IS NOT NULL` for a partial index | `by_plate`, 30,000 shipments | 30,001 | Under 3,050, the test's bound |
+| A right input may keep its own path | `depots_without_losses` | 30,100 of 30,000 shipments | 700 of 3 million |
+| Shared cutoff | `page_50` | 12,240 | 4,111 |
+| Hints for long windows | `page_500`, 3 million | 120,240 | 21,508 |
+
+The times and the remaining misses are in [the manual](../docs/workload.md#statements).
+
+**Not done.** Unique partial indexes and indexes on expressions: `Index.keys` holds expressions for the latter. Rows are still stored whole. Views are maintained
+with plans from the catalog alone.
