@@ -25,7 +25,18 @@ as fast as it can, and *paced* in real time, so that threads sleep between entri
 | 4 shards, saturated | 256 | 0.49, 0.59, 0.57 | 0.35, 0.37, 0.42 |
 | 6 shards, saturated; the third run timed out | 256 | 0.76, 0.53 | 0.33, 0.28 |
 
-Entry layout took 0.26 to 0.50 cores. The benchmark's decoding threads changed between the first row and the others, from one to three.
+A second series, all saturated, alternated one thread and shards:
+
+| Requests per entry | Age of snapshots | One thread | 4 shards | 6 shards |
+|---|---|---|---|---|
+| 64, so that no run starts | 20 ms | 0.74, 0.76, 0.72 | 1.06, 0.83, 0.89 | |
+| 512 | 20 ms | 0.70, 0.73, 0.58 | 0.69, 0.57, 0.58 | 0.78, 0.68, 0.62 |
+| 512 | 80 ms | 0.98, 0.90, 0.81 | 1.02, 0.87, 0.85 | |
+
+**One thread meets the goal in 8 of its 9 saturated runs with snapshots 20 ms old, but not when paced, nor with snapshots 80 ms old. Shards do not change that, so they are off by default.** They were first on for dedicated log replicas
+with 8 processors. At 80 ms only 59% of the requests were sharded, probably because runs reach their limit of steps and the rest of the poll is then serial.
+
+Entry layout took 0.26 to 0.54 cores. The benchmark's decoding threads changed between the first row and the others, from one to three.
 
 ## Each change
 
@@ -33,9 +44,9 @@ Entry layout took 0.26 to 0.50 cores. The benchmark's decoding threads changed b
 |---|---|
 | Bounds of a statement's indexed columns | Staged commits take 1.1 to 1.5 ms per second instead of 17 to 19, so an expiry stalls others for 0.3 ms. That is 2% of the thread |
 | A ring for transaction ids; a tail of 1 GiB on a dedicated replica | No CPU time. 128 MiB span about 0.3 s of this load, and a timed id needs up to 0.25 s |
-| Copies and guards by row | Folds as a whole fell from 21.8% of the profile to 3.9%, and those by row rose from 27.6% to 42%. Only 1 in 200 folds is still whole, which shards need |
+| Copies and guards by row | Folds as a whole fell from 21.8% of the profile to 3.9%, and those by row rose from 27.6% to 42%. Shards need this, because they decline most whole folds |
 | One charge per expression, and fewer look-ups per evicted row and conflict | Measured only with the above. Evaluating rows was 13% of the profile before |
-| Shards | The table above: nothing with runs of 64, and 10 to 30% with runs of 256 |
+| Shards | The tables above: nothing with runs of 64, about 10% with runs of 512, and a loss of 20% without runs |
 
 ## Shards
 
@@ -59,7 +70,7 @@ Not built: runs without a barrier between them, which would hide the wake-ups an
 
 | Feedback | Measurement | Fix |
 |---|---|---|
-| Older snapshots fold more often | From 20 to 200 ms the folds rise from 37,000 to 50,000/s. The cost, on a loaded machine, was 1.1 to 1.6 cores at 200 ms and 1.2 to 1.3 at 20 | Small commits go first, so the queue forms in front of ingest |
+| Older snapshots fold more often | From 20 to 200 ms the folds rise from 37,000 to 50,000/s. From 20 to 80 ms the cost rises by 29%, so a leader that only corrections saturate loses more than the goal of 10% | Small commits go first, so the queue forms in front of ingest |
 | A read by index that is older than its index scanned 32,768 changes, twice, and then got a mismatch | 230,000 UPDATEs/s with snapshots 450 ms old: 11.8 and 14.8 cores | Every read leaves the index current, and it remembers what it cannot reach: 1.4 and 1.5 cores |
 | A chunk waited for an entry that commits had not filled, which under overload never comes | Found by reading | It waits for three entries at most |
 | A new leader allocated its tail, and ran code that 3,000 samples had not compiled | The peak day on a JVM that has only ordered samples, first 250 ms: 0.98, 1.32 and 1.57 cores | Followers allocate it, and order 40 copies of a sample: 0.93, 0.94 and 0.93 |

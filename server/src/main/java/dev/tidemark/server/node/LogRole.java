@@ -50,8 +50,12 @@ final class LogRole implements ControlledLog, AutoCloseable {
             throws IOException {
         peerRoutes = config.peerRoutes();
         localAddress = config.address();
-        SequencerOptions options = new SequencerOptions(budget.sequencerBytes(), budget.sequencerShardCount());
-        // Tests set this property, because only a heavily loaded and dedicated log replica uses the shards by itself.
+        // Shards are off by default: they save about a tenth of the ordering thread's time at saturation, and cost a
+        // fifth below
+        // it. Try 4 on a dedicated leader whose ordering thread is saturated. See journal/sharded-tail.md.
+        SequencerOptions options =
+                new SequencerOptions(budget.sequencerBytes(), Integer.getInteger("tidemark.shards", 1));
+        // Tests set this property, because otherwise only a long queue uses the shards.
         Integer forcedShardCount = Integer.getInteger("tidemark.forcedShards");
         sequencer = new SequencerService(
                 forcedShardCount == null ? options : options.withForcedShards(forcedShardCount), transport, registry);

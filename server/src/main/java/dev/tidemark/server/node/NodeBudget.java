@@ -11,15 +11,8 @@ import java.util.Set;
  * @param workerBytes memtables, apply and reads
  * @param logBytes the entries that a log replica holds in memory
  * @param sequencerBytes the tail
- * @param sequencerShardCount the threads that share the tail
  */
-record NodeBudget(
-        long statementBytes,
-        long workerBytes,
-        long logBytes,
-        long sequencerBytes,
-        int sequencerShardCount,
-        int processorCount) {
+record NodeBudget(long statementBytes, long workerBytes, long logBytes, long sequencerBytes, int processorCount) {
     private static final double STATEMENT_FRACTION = 0.44;
     private static final double WORKER_FRACTION = 0.19;
     private static final double LOG_FRACTION = 0.125;
@@ -35,12 +28,6 @@ record NodeBudget(
 
     /** A cluster with dedicated log replicas can commit millions of changes per second. */
     private static final long MAX_DEDICATED_SEQUENCER_BYTES = 1 << 30;
-
-    /** The ordering thread waits for every shard, so each needs a core that nothing else competes for. */
-    private static final int MIN_SHARDED_PROCESSOR_COUNT = 8;
-
-    /** With this many, the ordering thread is the limit. */
-    private static final int MAX_SHARD_COUNT = 6;
 
     static NodeBudget divideProcess(Set<Role> roles) {
         return divide(Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors(), roles);
@@ -59,9 +46,6 @@ record NodeBudget(
                 (long) (log * scaledBytes),
                 Math.min(isDedicatedLog ? MAX_DEDICATED_SEQUENCER_BYTES : MAX_SEQUENCER_BYTES, (long)
                         (sequencer * scaledBytes)),
-                isDedicatedLog && processorCount >= MIN_SHARDED_PROCESSOR_COUNT
-                        ? Math.min(MAX_SHARD_COUNT, processorCount / 2)
-                        : 1,
                 processorCount);
     }
 }

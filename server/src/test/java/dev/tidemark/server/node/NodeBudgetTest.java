@@ -12,16 +12,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeBudgetTest {
     @Test
-    void onlyADedicatedLogReplicaWithEnoughProcessorsShardsALongTail() {
+    void onlyADedicatedLogReplicaHasALongTail() {
         NodeBudget dedicated = NodeBudget.divide(24L << 30, 8, Set.of(Role.LOG));
         NodeBudget shared = NodeBudget.divide(24L << 30, 32, EnumSet.allOf(Role.class));
 
-        assertThat(dedicated.sequencerShardCount()).isEqualTo(4);
         assertThat(dedicated.sequencerBytes()).isEqualTo(1 << 30);
-        assertThat(shared.sequencerShardCount()).isEqualTo(1);
         assertThat(shared.sequencerBytes()).isEqualTo(128 << 20);
-        assertThat(NodeBudget.divide(24L << 30, 7, Set.of(Role.LOG)).sequencerShardCount())
-                .isEqualTo(1);
     }
 
     @ParameterizedTest
