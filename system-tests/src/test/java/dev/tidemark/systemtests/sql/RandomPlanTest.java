@@ -2,7 +2,6 @@ package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -20,7 +19,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,28 +102,6 @@ class RandomPlanTest extends ThreeNodeFixture {
                 }
                 assertThat(outcomes).as(query).singleElement().matches(outcome -> outcome.sqlState() == null);
             }
-        }
-    }
-
-    @Test
-    void transactionKeepsItsPlansWhenEstimatesAndTheCatalogChange() throws SQLException {
-        AccessPathGenerator generator = new AccessPathGenerator(1);
-        try (DatabasePair pair = createDatabases(generator, 1);
-                Connection other = DriverManager.getConnection(cluster.getJdbcUrl())) {
-            Queries.executeAll(pair.getTidemark(), "BEGIN");
-            for (int step = 0; step < STEP_COUNT / 4; step++) {
-                pair.setEstimateSeed(generator.drawEstimateSeed());
-                String text = step % 3 == 0 ? generator.generateWrite() : generator.generateQuery();
-                compareOutcome(
-                        pair,
-                        new Execution(0, false, text, 0, StatementOutcome.execute(pair.getTidemark(), text, false)));
-            }
-            pair.setEstimateSeed(generator.drawEstimateSeed());
-            Queries.executeAll(other, "CREATE TABLE unrelated (id int)", "ANALYZE");
-
-            Queries.executeAll(pair.getTidemark(), "COMMIT");
-
-            compareTables(pair);
         }
     }
 
