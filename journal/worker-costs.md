@@ -20,24 +20,24 @@ Most of those samples were on loads: Bloom words, block indexes, skip list nodes
 ## Measurements
 
 `WorkerBenchmark`, with 12 partitions and 6 million rows, in µs of process CPU. The runs alternated, on four cores of a machine that was running the whole test suite.
-"Before" has the worker classes of 128808c4. There are fewer than three runs of each, and **the changes were not measured apart**.
+"Before" has the worker classes of 128808c4. The load varied between runs, and **the changes were not measured apart**.
 
 | | Before | After |
 |---|---|---|
-| Apply, per row | 2.35, 2.20 | 1.96, 1.52 |
-| Flush, per row | 1.13, 1.07 | 1.07, 0.84 |
-| Merges, per row | 1.22, 1.01 | 1.06, 0.82 |
-| Read by key | 4.2, 4.2 | 4.2, 2.8 |
-| Index value without rows | 38, 46 | 20, 14 |
-| Index value with 20 rows | 90, 86 | 93, 56 |
-| One prefix of an aggregate, 4 groups | 168, 146 | 70, 42 |
-| First 50 rows in index order | 333, 316 | 296, 210 |
-| Steal, % of one core | 9, 1 | 5, 0 |
+| Apply, per row | 2.35, 2.20, 2.31 | 1.96, 1.52, 2.29 |
+| Flush, per row | 1.13, 1.07, 1.14 | 1.07, 0.84, 1.17 |
+| Merges, per row | 1.22, 1.01, 1.18 | 1.06, 0.82, 1.23 |
+| Read by key | 4.2, 4.2, 4.0 | 4.2, 2.8, 4.2 |
+| Index value without rows | 38, 46, 34 | 20, 14, 21 |
+| Index value with 20 rows | 90, 86, 76 | 93, 56, 88 |
+| One prefix of an aggregate, 4 groups | 168, 146, 122 | 70, 42, 75 |
+| First 50 rows in index order | 333, 316, 372 | 296, 210, 332 |
+| Steal, % of one core | 9, 1, 17 | 5, 0, 139 |
 
 An earlier pair on a quieter machine, before range deletions were merged, had 2.36 against 1.41 for applying, 4.5 against 2.9 by key, 41 against 16 without rows,
 95 against 66 with 20 rows, and 132 against 49 for the aggregate.
 
-So aggregates and absent index values cost half or less. **An index read that finds rows in most partitions gained little or nothing**, and no scan is near a read by key:
+So aggregates and absent index values cost about half. **The gains of look-ups by key and of index reads that find rows are within the noise**, and no scan is near a read by key:
 it still visits 12 partitions, and looks each row up. The benchmark runs the reads alone, so it omits the requests and responses.
 
 Not measured: the parallel apply, the effect of huge pages on a running cluster, and data larger than memory. There a cached huge page is evicted whole, and one
