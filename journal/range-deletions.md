@@ -67,8 +67,10 @@ The rest of the profile is flat: writing runs, encoding keys, and the log. The w
 
 ## Results at test scale
 
-Both runs on nine nodes met a host that withheld 6 to 10 of the 32 vCPUs, so **their latencies say nothing, and the goals for the p99 are not verified**.
-In the first, the steady p99 of a correction was already 58 ms, and the hold writers fell seconds behind. The second timed out before its report.
+All three runs on nine nodes met a host that withheld 6 to 10 of the 32 vCPUs, so **their latencies say nothing, and the goals for the p99 are not verified**.
+In the first, the steady p99 of a correction was already 58 ms, and the hold writers fell seconds behind. The other two timed out before their reports.
+The per-second lines of the third show a steady p99 of 32 to 146 ms, and five sweeps and a filtered one that each took under 2 s. No correction completed in its
+last 3 s, just after the filtered sweep. That coincides with the timeout, which stops the cluster, but I have not confirmed the cause.
 
 | First run: steal 9.9, all checks passed | Duration, s | Correction p99 in it; in the next 8 s, ms |
 |---|---|---|
