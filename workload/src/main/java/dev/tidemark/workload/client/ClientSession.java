@@ -11,7 +11,9 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -21,12 +23,18 @@ public final class ClientSession implements AutoCloseable {
     private static final int FETCH_SIZE = 50_000;
     private static final int CONNECT_TIMEOUT_SECONDS = 3;
     private static final int LOGIN_TIMEOUT_SECONDS = 10;
+    private static final int MAX_OPEN_STATEMENT_COUNT = 16;
+    private static final int MAX_OPEN_TEXT_LENGTH = 256;
 
     private final ClusterUrl url;
     private final Duration socketTimeout;
     private final List<String> setupStatements;
     private final ClientCounters counters;
     private final List<String> notices = new ArrayList<>();
+
+    /** The first short, parameterized statements of {@link #connection}, by text. Preparing and closing one costs a tenth of a read. */
+    private final Map<String, PreparedStatement> openStatements = new HashMap<>();
+
     private final int initialHostIndex;
     private int hostIndex;
     private @Nullable Connection connection;
@@ -102,14 +110,30 @@ public final class ClientSession implements AutoCloseable {
     /** Sends all statements of {@code sql} with one Sync, and returns one result per statement. */
     public List<ClientResult> execute(Sql sql) throws SQLException {
         notices.clear();
-        try (PreparedStatement statement = connectToAnyHost().prepareStatement(sql.text())) {
-            bindParameters(statement, sql);
-            try {
-                return readResults(statement, statement.execute());
-            } finally {
-                for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
-                    notices.add(String.valueOf(notice.getMessage()));
+        Connection current = connectToAnyHost();
+        PreparedStatement statement = openStatements.get(sql.text());
+        if (statement == null) {
+            statement = current.prepareStatement(sql.text());
+            if (sql.parameters().isEmpty()
+                    || sql.text().length() > MAX_OPEN_TEXT_LENGTH
+                    || openStatements.size() == MAX_OPEN_STATEMENT_COUNT) {
+                try (PreparedStatement temporary = statement) {
+                    return executeStatement(temporary, sql);
                 }
+            }
+            openStatements.put(sql.text(), statement);
+        }
+        statement.clearParameters();
+        return executeStatement(statement, sql);
+    }
+
+    private List<ClientResult> executeStatement(PreparedStatement statement, Sql sql) throws SQLException {
+        bindParameters(statement, sql);
+        try {
+            return readResults(statement, statement.execute());
+        } finally {
+            for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+                notices.add(String.valueOf(notice.getMessage()));
             }
         }
     }
@@ -210,6 +234,7 @@ public final class ClientSession implements AutoCloseable {
 
     @Override
     public void close() {
+        openStatements.clear();
         try (Connection _ = connection) {
             connection = null;
         } catch (SQLException _) {
