@@ -10,6 +10,7 @@ import dev.tidemark.workload.freight.InitFreightCommand;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.history.RunHistoryCommand;
 import dev.tidemark.workload.large.RunLargeCommand;
+import dev.tidemark.workload.load.FutexHashTable;
 import dev.tidemark.workload.statements.RunStatementsCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -55,6 +56,7 @@ public final class WorkloadCommand {
     static final class Run {}
 
     public static void main(String[] arguments) {
+        FutexHashTable.enlargeTable();
         System.exit(executeCommand(arguments));
     }
 
