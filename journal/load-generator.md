@@ -44,3 +44,34 @@ hold update in four renews `created_at`, and the survivors must be exactly the r
 
 Expiry by wall clock would delete most of the preloaded events at the start of a run that begins some minutes after the
 load. `recorded_at` is therefore a function of the event id.
+
+## CPU time per request
+
+The generator shares its cores with the cluster. With 4,500 sessions and 6,500 requests/s, `perf` put 54% of its time in the kernel. Of the session threads' time,
+context switches took 13% and `futex_wake` 11%; no Java method had more than 1.4%. Linux 6.17 and later give a process a private futex hash table, here of 128 slots,
+so each wake-up scanned about 35 sleeping threads. The guesses that the shared histograms, the schedule's counter or formatting mattered were wrong at this rate.
+
+The variants alternated in one JVM, for 2 s each, with 4,000 sessions against one 0.4.0 node on the same 4 vCPUs. The machine was overloaded by other jobs, so no latency
+was compared, and steal was not recorded per run. Figures are the threads' CPU time in µs per request.
+
+| Variant | Reads at 8,000/s, first series | Second series | Corrections at 1,500/s | Reads at 20,000/s, cores saturated |
+|---|---|---|---|---|
+| Before | 114, 95, 115 | 111, 96, 79, 90 | 165, 152, 164 | 96, 76, 73 |
+| **16,384 futex slots** | 97, 89, 92 | 90, 76, 66, 76 | 147, 145, 125 | 77, 92, 80 |
+| **That, and statements kept open** | | 83, 72, 61, 60 | 124, 118 | 89, 87, 90 |
+| At most 96 threads wait for arrivals, and take the sessions in turn | 124, 117, 117 | | | |
+| That, with the futex slots | 96, 97, 88 | | | |
+| That, with open statements too | 88, 85, 86 | | | 70, 85, 81 |
+| Only 96 sessions, with the futex slots | 75, 87, 87 | | | |
+| One event loop runs pgJDBC in continuations | | | | 33, 36, 36 |
+| That, with open statements | | | | 32, 36, 33 |
+
+Chosen: the two in bold. The futex slots save 17% of a read and 13% of a correction, and open statements 10% and 17% of the rest. Neither gained when the cores were
+saturated. `workload run capacity` at 1,200 corrections/s, alternating, used 1.21, 1.23 and 1.05 cores before (steal 2.3, 2.2 and 0.0 of 32) and 1.08, 0.98 and 1.15 after
+(0.9, 0.4 and 0.8): 8% less on average, which is within that noise. Fewer waiting threads gained too little for their code.
+
+An ingest batch of 200 events took 1.2 ms in one run, or a quarter of a core at 40,000 events/s, and is unchanged.
+
+Most of the cost is two sleeps per request, for the timer and the socket. The event loop shares one sleep of 50 µs among all requests, and is 2.4 times cheaper with the same driver,
+statements and checks. It is not merged: the prototype has no socket timeout, failover or TLS, uses a JDK-internal class, and adds its sleep to each latency, which needs a measurement on a quiet
+machine. [load-generator-prototypes.patch](load-generator-prototypes.patch) has the variants and the benchmark.

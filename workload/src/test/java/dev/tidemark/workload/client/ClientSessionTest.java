@@ -19,8 +19,7 @@ class ClientSessionTest {
     @Test
     void repeatsStatementsAfterErrorsAndFailovers() throws SQLException {
         SplittableRandom random = new SplittableRandom(1);
-        try (ClientSession session =
-                POSTGRES.connectToDatabase().openSession(Duration.ofSeconds(60), List.of())) {
+        try (ClientSession session = POSTGRES.connectToDatabase().openSession(Duration.ofSeconds(60), List.of())) {
             for (int step = 1; step <= 1_000; step++) {
                 long dividend = 100 + random.nextInt(24);
                 long divisor = random.nextInt(5);
@@ -28,9 +27,11 @@ class ClientSessionTest {
                 if (step % 100 == 0) {
                     session.failOver();
                 } else if (step % 7 == 0) {
-                    assertThatThrownBy(() -> session.execute(Sql.of(text))).hasFieldOrPropertyWithValue("SQLState", "22023");
+                    assertThatThrownBy(() -> session.execute(Sql.of(text)))
+                            .hasFieldOrPropertyWithValue("SQLState", "22023");
                 } else if (divisor == 0) {
-                    assertThatThrownBy(() -> session.execute(Sql.of(text, divisor))).hasFieldOrPropertyWithValue("SQLState", "22012");
+                    assertThatThrownBy(() -> session.execute(Sql.of(text, divisor)))
+                            .hasFieldOrPropertyWithValue("SQLState", "22012");
                 } else {
                     assertThat(session.execute(Sql.of(text, divisor)))
                             .containsExactly(new ClientResult(1, List.of(List.of(dividend / divisor))));
