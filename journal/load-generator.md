@@ -70,7 +70,7 @@ Chosen: the two in bold. The futex slots save 17% of a read and 13% of a correct
 saturated. `workload run capacity` at 1,200 corrections/s, alternating, used 1.21, 1.23 and 1.05 cores before (steal 2.3, 2.2 and 0.0 of 32) and 1.08, 0.98 and 1.15 after
 (0.9, 0.4 and 0.8): 8% less on average, which is within that noise. Fewer waiting threads gained too little for their code.
 
-An ingest batch of 200 events took 1.2 ms in one run, or a quarter of a core at 40,000 events/s, and is unchanged.
+An ingest batch of 200 events took 1.2, 1.2 and 1.7 ms, or about a quarter of a core at 40,000 events/s, and is unchanged.
 
 Most of the cost is two sleeps per request, for the timer and the socket. The event loop shares one sleep of 50 µs among all requests, and is 2.4 times cheaper with the same driver,
 statements and checks. It is not merged: the prototype has no socket timeout, failover or TLS, uses a JDK-internal class, and adds its sleep to each latency, which needs a measurement on a quiet
