@@ -10,6 +10,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.DerivedKeys;
+import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,9 @@ final class PrefixEnumerator {
 
     /** Returns {@code path} with ranges that each have one value in the first column, if {@code spec} names two columns and bounds none. */
     static ReadPath dividePath(StoredTable table, ReadPath path, ReadSpec spec, long timestamp) {
-        if (!(spec.condition() instanceof KeyCondition.Range condition)
+        // The keys of an aggregate are its groups, which have other columns than the condition of spec.
+        if (path.source() instanceof LocalAggregate
+                || !(spec.condition() instanceof KeyCondition.Range condition)
                 || condition.columns().size() != 2
                 || !path.coversCondition()
                 || !path.ranges().equals(List.of(KeyRange.ALL))

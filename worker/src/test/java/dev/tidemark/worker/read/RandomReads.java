@@ -48,8 +48,12 @@ record RandomReads(Random random, RandomHistory history) {
             KeyCondition condition = drawCondition(List.of(CATEGORY), this::getValueCount);
             var stored =
                     new ReadSpec.StoredAccumulation(accumulations.getFirst().id(), moveToFirstColumn(condition), null);
+            // A read of a whole view has the access path of its definition as the condition on the table.
+            KeyCondition tableCondition = choice == 1 && condition instanceof KeyCondition.All
+                    ? new KeyCondition.Range(List.of(CATEGORY, AMOUNT), Bytes.EMPTY, KeyCodec.getPrefixEnd(Bytes.EMPTY))
+                    : condition;
             return new ReadSpec(
-                    TestSchema.ITEMS_ID, condition, null, new ReadSpec.Accumulate(history.accumulation, stored));
+                    TestSchema.ITEMS_ID, tableCondition, null, new ReadSpec.Accumulate(history.accumulation, stored));
         }
         if (choice == 3) {
             return drawCount();

@@ -71,7 +71,7 @@ class ReplicaModelTest {
         assertThat(referenceCount).isPositive();
     }
 
-    @Property(tries = 8, seed = "20270111", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 12, seed = "20270111", shrinking = ShrinkingMode.OFF)
     void rangeDeletionsMatchModel(@ForAll long seed) throws IOException {
         deletesRanges = true;
         rangeCount = 0;
