@@ -432,6 +432,7 @@ class CommitScenarioTest {
         runToCompletion(() -> client.executeWrite("INSERT INTO holds SELECT n, 0 FROM generate_series(1, 40) AS n"));
         cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(workerDelayMillis));
         int insertCount = 500;
+        long[] insertNanos = new long[2];
         CompletableFuture<Void> inserts = new CompletableFuture<>();
         for (int index = 0; index < 2; index++) {
             SimulatedClient reader = new SimulatedClient(
@@ -448,12 +449,23 @@ class CommitScenarioTest {
         }
 
         runToCompletion(() -> {
-            IntStream.range(100, 100 + insertCount)
-                    .forEach(id -> client.executeWrite("INSERT INTO holds VALUES (" + id + ", 0)"));
+            insertNanos[1] = measureInsertNanos(100, insertCount);
             inserts.complete(null);
         });
 
-        assertThat(cluster.getMetrics().reservations().count()).isBetween(2.0, insertCount / 20.0);
+        assertThat(cluster.getMetrics().reservations().count()).isGreaterThanOrEqualTo(2);
+        runToCompletion(() -> insertNanos[0] = measureInsertNanos(1_000, insertCount));
+        assertThat((double) insertNanos[1] / insertNanos[0])
+                .as("time beside the readers over time alone")
+                .isLessThan(1.15);
+    }
+
+    /** Returns the simulated time that {@code count} inserts take, one after the other. */
+    private long measureInsertNanos(int firstId, int count) {
+        long startNanos = platform.getNanos();
+        IntStream.range(firstId, firstId + count)
+                .forEach(id -> client.executeWrite("INSERT INTO holds VALUES (" + id + ", 0)"));
+        return platform.getNanos() - startNanos;
     }
 
     @Test
