@@ -16,6 +16,23 @@ class PlanChoiceTest extends ThreeNodeFixture {
     private static final int STEP_COUNT = 30;
 
     @Test
+    void groupedViewOverARangeOfTwoIndexedColumnsHasAllItsGroups() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl())) {
+            Queries.executeAll(
+                    connection,
+                    "CREATE TABLE loads (id int PRIMARY KEY, depot int, state int, due int)",
+                    "CREATE INDEX ON loads (state, due)",
+                    "CREATE MATERIALIZED VIEW due_loads AS SELECT depot, count(*) FROM loads WHERE state = 1 AND due > 2 GROUP BY 1",
+                    // Until the workers have stored the aggregate, they read the table.
+                    "SELECT pg_sleep(2)",
+                    "INSERT INTO loads SELECT n, n % 5, n % 3, n % 7 FROM generate_series(1, 200) n");
+
+            assertThat(Queries.readLong(connection, "SELECT count(*) FROM due_loads"))
+                    .isEqualTo(5);
+        }
+    }
+
+    @Test
     void transactionKeepsItsPlansWhenEstimatesAndTheCatalogChange() throws SQLException {
         AccessPathGenerator generator = new AccessPathGenerator(1);
         try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl());
