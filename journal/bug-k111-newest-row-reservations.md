@@ -27,5 +27,5 @@ the time while they defer inserts.
 **Cost.** Slow statements of that kind queue under ingest: one ran 7 times in 10 s instead of 29.
 
 **Test.** `CommitScenarioTest.writesThatReadTheNewestRowLeaveMostTimeToInserts`.
-It first allowed at most 25 reservations beside 500 inserts. The limiter bounds their time, not their number, and once first rows were no longer read as bulk work there were 33.
-It now compares the simulated time of the same inserts with and without the readers, and allows 15% more; 25 reservations of the earlier length cost 19 to 25%. Without the limiter the inserts take 3.6 times as long.
+It first allowed at most 25 reservations beside 500 inserts. The limiter bounds their time, not their number, and once first rows were no longer read as bulk work there were 33 with the shortest worker delay. The two longer delays keep that bound.
+All three now compare the simulated time of the same inserts with and without the readers, and allow 15% more; they take 14, 12 and 5% more. Without the limiter the inserts take 3.6 times as long.

@@ -454,6 +454,10 @@ class CommitScenarioTest {
         });
 
         assertThat(cluster.getMetrics().reservations().count()).isGreaterThanOrEqualTo(2);
+        // With the shortest delay, more reservations than this fit into the limiter's burst.
+        if (workerDelayMillis > 1) {
+            assertThat(cluster.getMetrics().reservations().count()).isLessThanOrEqualTo(insertCount / 20.0);
+        }
         runToCompletion(() -> insertNanos[0] = measureInsertNanos(1_000, insertCount));
         assertThat((double) insertNanos[1] / insertNanos[0])
                 .as("time beside the readers over time alone")
