@@ -26,6 +26,11 @@ record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
+    public boolean hasObject(String key) throws IOException {
+        return Files.exists(resolveKey(key));
+    }
+
+    @Override
     public List<String> listNames(String directory, String afterName) throws IOException {
         try (Stream<Path> files = Files.list(resolveKey(directory))) {
             return files.map(file -> String.valueOf(file.getFileName()))

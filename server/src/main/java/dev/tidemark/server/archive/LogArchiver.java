@@ -42,7 +42,9 @@ final class LogArchiver implements AutoCloseable {
     private long position;
 
     private @Nullable Long truncatedSinceNanos;
-    private boolean mayStartChain = true;
+
+    /** The segment that the next one continues, if this archiver has written it. */
+    private LogSegments.@Nullable SegmentName previousSegment;
 
     interface Listener {
         /** @param mayStartChain whether the segment may not continue the one that was reported before it */
@@ -107,9 +109,10 @@ final class LogArchiver implements AutoCloseable {
     void writePendingEntries() throws IOException {
         if (!pendingEntries.isEmpty()) {
             lastWriteNanos = nanoClock.getAsLong();
-            segments.writeSegment(pendingEntries);
-            listener.recordSegment(position, mayStartChain);
-            mayStartChain = false;
+            LogSegments.SegmentName segment = segments.writeSegment(pendingEntries);
+            // A volume that was replaced or unmounted accepts writes too. A check before the write could miss that.
+            listener.recordSegment(position, previousSegment == null || !segments.hasSegment(previousSegment));
+            previousSegment = segment;
             pendingEntries.clear();
             pendingBytes = 0;
         }
@@ -137,7 +140,7 @@ final class LogArchiver implements AutoCloseable {
     private void moveCursor(long timestamp) throws IOException {
         writePendingEntries();
         cursor.close();
-        mayStartChain = true;
+        previousSegment = null;
         position = timestamp;
         cursor = openCursor();
     }

@@ -21,10 +21,15 @@ record LogSegments(ObjectStore store, String logId) {
         return String.format(Locale.ROOT, "%019d", timestamp);
     }
 
-    void writeSegment(List<LogEntry> entries) throws IOException {
+    SegmentName writeSegment(List<LogEntry> entries) throws IOException {
         SegmentName name = new SegmentName(
                 entries.getFirst().previousTimestamp(), entries.getLast().lastTimestamp());
         ArchiveFormat.writeRecords(store, formatKey(name), CODEC, entries);
+        return name;
+    }
+
+    boolean hasSegment(SegmentName name) throws IOException {
+        return store.hasObject(formatKey(name));
     }
 
     List<LogEntry> readSegment(SegmentName name) throws IOException {

@@ -10,6 +10,8 @@ public interface ObjectStore extends AutoCloseable {
 
     byte[] readObject(String key) throws IOException;
 
+    boolean hasObject(String key) throws IOException;
+
     /** Returns in ascending order the names of the objects and directories after {@code afterName} in {@code directory}, which is empty or ends with a slash. */
     List<String> listNames(String directory, String afterName) throws IOException;
 

@@ -18,6 +18,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Stores objects in a bucket of an S3-compatible server. */
@@ -66,6 +67,18 @@ final class S3Store implements ObjectStore {
         return callServer(
                 () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + key))
                         .asByteArrayUnsafe());
+    }
+
+    @Override
+    public boolean hasObject(String key) throws IOException {
+        return callServer(() -> {
+            try {
+                client.headObject(request -> request.bucket(bucket).key(prefix + key));
+                return true;
+            } catch (NoSuchKeyException _) {
+                return false;
+            }
+        });
     }
 
     @Override

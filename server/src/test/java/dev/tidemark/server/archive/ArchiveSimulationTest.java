@@ -42,6 +42,18 @@ class ArchiveSimulationTest {
         assertThat(archivedLostCount).isPositive();
     }
 
+    @Test
+    void segmentAfterAnEmptiedStoreMayStartAChain() throws InterruptedException {
+        Simulation simulation = new Simulation(1);
+        simulation.writeSegments(3);
+        assertThat(simulation.chainStartCount).isEqualTo(1);
+
+        simulation.store.objects.clear();
+        simulation.writeSegments(3);
+
+        assertThat(simulation.chainStartCount).isEqualTo(2);
+    }
+
     private static final class Simulation implements LogFeed {
         private final Random random;
         private final boolean truncates;
@@ -59,18 +71,24 @@ class ArchiveSimulationTest {
         private long nanos;
         private long reportedTimestamp;
         private int divergenceCount;
+        private int chainStartCount;
 
         Simulation(int seed) {
             random = new Random(seed);
             truncates = seed % 2 == 0;
         }
 
-        void runFaults() throws InterruptedException {
+        /** Runs one archiver until the store has {@code objectCount} objects. */
+        void writeSegments(int objectCount) throws InterruptedException {
             appendEntry();
-            while (store.objects.isEmpty()) {
+            while (store.objects.size() < objectCount) {
                 appendEntry();
                 runArchiver(0);
             }
+        }
+
+        void runFaults() throws InterruptedException {
+            writeSegments(1);
             store.failsNow = () -> random.nextInt(8) == 0;
             for (int step = 0; step < STEP_COUNT; step++) {
                 appendEntry();
@@ -150,7 +168,10 @@ class ArchiveSimulationTest {
                             this,
                             () -> ClusterState.INITIAL.applyRecords(lastTimestamp, List.of()),
                             () -> nanos,
-                            (timestamp, _) -> reportedTimestamp = timestamp);
+                            (timestamp, mayStartChain) -> {
+                                reportedTimestamp = timestamp;
+                                chainStartCount += mayStartChain ? 1 : 0;
+                            });
                 }
                 archivers[index].copyEntries();
             } catch (IOException _) {

@@ -27,6 +27,11 @@ final class MemoryStore implements ObjectStore {
     }
 
     @Override
+    public boolean hasObject(String key) {
+        return objects.containsKey(key);
+    }
+
+    @Override
     public List<String> listNames(String directory, String afterName) {
         return objects.tailMap(directory + afterName, false).keySet().stream()
                 .takeWhile(key -> key.startsWith(directory))
