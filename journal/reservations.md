@@ -41,5 +41,9 @@ Each cell also has the writers' median latency.
 
 The collapse did not recur. The inserts are slower in row 2, probably because four to six times as many statements share the cores and the client's process.
 
+**A changed test.** `CommitScenarioTest.writesThatReadTheNewestRowLeaveMostTimeToInserts` allowed 25 reservations, and got 33 with a worker delay of 1 ms, because shorter
+reservations fit more often into the limiter's burst. For that parameter the bound was replaced by one on the inserts' delay, which all parameters now have. An independent reviewer,
+a model, found the old bound wrong, but the new one slightly weaker: it admits about 35 reservations. As the reviewer proposed, that case is now also capped at 33.
+
 **Open.** [K112](bug-k112-view-with-several-maxima.md) remains for dozens of maxima. [K58](bug-k58-delete-relative-to-maximum.md) is unchanged: a sweep that stores a `max()` under
 inserts would need a reservation of the whole table for seconds.

@@ -453,11 +453,9 @@ class CommitScenarioTest {
             inserts.complete(null);
         });
 
-        assertThat(cluster.getMetrics().reservations().count()).isGreaterThanOrEqualTo(2);
-        // With the shortest delay, more reservations than this fit into the limiter's burst.
-        if (workerDelayMillis > 1) {
-            assertThat(cluster.getMetrics().reservations().count()).isLessThanOrEqualTo(insertCount / 20.0);
-        }
+        // With the shortest delay, more reservations fit into the limiter's burst.
+        double maxReservationCount = workerDelayMillis == 1 ? 33 : insertCount / 20.0;
+        assertThat(cluster.getMetrics().reservations().count()).isBetween(2.0, maxReservationCount);
         runToCompletion(() -> insertNanos[0] = measureInsertNanos(1_000, insertCount));
         assertThat((double) insertNanos[1] / insertNanos[0])
                 .as("time beside the readers over time alone")

@@ -50,9 +50,9 @@ final class LogRole implements ControlledLog, AutoCloseable {
             throws IOException {
         peerRoutes = config.peerRoutes();
         localAddress = config.address();
-        // Shards are off by default: they save about a tenth of the ordering thread's time at saturation, and cost a
-        // fifth below
-        // it. Try 4 on a dedicated leader whose ordering thread is saturated. See journal/sharded-tail.md.
+        // Shards are off by default: they save about a tenth of the ordering thread's time at saturation,
+        // and cost a fifth below it. Try 4 on a dedicated leader whose ordering thread is saturated.
+        // See journal/sharded-tail.md.
         SequencerOptions options =
                 new SequencerOptions(budget.sequencerBytes(), Integer.getInteger("tidemark.shards", 1));
         // Tests set this property, because otherwise only a long queue uses the shards.
