@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Assigns timestamps, and collects the contents of the next log entry. */
 final class BatchBuilder {
+    /** Far below the clock tolerance of timed ids. Smaller gaps would only lengthen the timestamp differences in the entry. */
+    private static final long MAX_LAG_MICROS = 10_000;
+
     private final TimestampClock clock;
     private final ByteWriter control = new ByteWriter(64);
     private final SectionWriter sectionWriter = new SectionWriter();
@@ -29,12 +32,23 @@ final class BatchBuilder {
         this.clock = new TimestampClock(clock, lastTimestamp);
     }
 
-    /** Returns a timestamp above all earlier ones, whatever the clock does. Those of one entry are consecutive. */
+    /** Returns a timestamp above all earlier ones, whatever the clock does. Those of one entry are consecutive until {@link #skipToClock}. */
     long takeTimestamp() {
         lastTimestamp =
                 hasTimestamp || isConsecutive ? lastTimestamp + 1 : Math.max(lastTimestamp + 1, clock.readMicros());
         hasTimestamp = true;
         return lastTimestamp;
+    }
+
+    /**
+     * Leaves a gap if the entry has been open for long, as it is while the log is slow. The outcomes of new timed ids would otherwise be
+     * early, which costs every request in flight a mismatch, and every write of the next seconds a read.
+     */
+    void skipToClock() {
+        if (hasTimestamp) {
+            long nowMicros = clock.readMicros();
+            lastTimestamp = nowMicros - lastTimestamp > MAX_LAG_MICROS ? nowMicros : lastTimestamp;
+        }
     }
 
     /** Returns the next timestamp. Until {@link #endConsecutiveTimestamps} the further ones follow it without a gap, also across entries. */

@@ -56,6 +56,11 @@ final class EntryWriter {
         return builder.takeTimestamp();
     }
 
+    /** See {@link BatchBuilder#skipToClock}. */
+    void skipToClock() {
+        builder.skipToClock();
+    }
+
     /** See {@link BatchBuilder#startConsecutiveTimestamps}. */
     long startConsecutiveTimestamps() {
         return builder.startConsecutiveTimestamps();

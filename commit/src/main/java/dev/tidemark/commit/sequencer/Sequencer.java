@@ -154,6 +154,9 @@ public final class Sequencer {
 
     /** Has the effect of {@link #submitRequest} for each of {@code submissions}. Long runs of small commits use the shards. */
     public void submitRequests(List<Submission> submissions) {
+        if (!submissions.isEmpty()) {
+            entryWriter.skipToClock();
+        }
         boolean usesShards = submissions.size() >= minRunLength;
         for (int index = 0; index < submissions.size(); ) {
             int endIndex = index;
