@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackPressureTest extends GatewayFixture {
     private static final long POOL_BYTES = 6 << 20;
@@ -74,6 +76,38 @@ class BackPressureTest extends GatewayFixture {
                         .equals("1"));
         coordinator.unblocked.complete(true);
         assertThat(delayed.readUntilReady()).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+    void delaysBulkWritesWhilePointStatementsAreSlow(String template) {
+        Admission admission = Admission.createDefault(coordinator.resources.memory(), new SimpleMeterRegistry());
+        Gateway paced = startGateway(GatewayOptions.createLoopback(2, 0), admission);
+        WireClient writer = connectTo(paced);
+        WireClient observer = connectTo(paced);
+        String bulkWrite = template.formatted("INSERT INTO t /*" + "x".repeat(1 << 19) + "*/ VALUES (1, 0)");
+        AtomicBoolean isStopped = new AtomicBoolean();
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(
+                () -> {
+                    while (!isStopped.get()) {
+                        assertThat(writer.runQuery(bulkWrite)).contains("C(INSERT 0 1)");
+                    }
+                },
+                Thread.ofPlatform()::start);
+        try {
+            waitUntil(() -> {
+                long nowNanos = System.nanoTime();
+                for (int count = 0; count < 100; count++) {
+                    admission.bulkWrites().getLimit().recordPointStatement(nowNanos - 60_000_000_000L, nowNanos);
+                }
+                return observer.queryRow(
+                                "SELECT count(*) FROM tidemark.statements WHERE phase = 'waiting_for_admission'")
+                        .equals("1");
+            });
+        } finally {
+            isStopped.set(true);
+        }
+        writes.join();
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.tidemark.commit.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.disk.ChangeSize;
+import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -63,6 +65,33 @@ class OverloadOrderTest {
             sequencer.pollBatch().completeRequests(new AppendResult.Committed());
         }
         assertThat(response.getNow(null)).isInstanceOf(SequencerResponse.Done.class);
+    }
+
+    /** An early outcome would cost the other requests in flight a mismatch, and all writes of the next seconds a probe. */
+    @Test
+    void entryThatStaysOpenMakesNoTimedIdEarly() {
+        log.advanceBothClocks(1_000_000);
+        Sequencer sequencer = createSequencer();
+        addSubmissions(1, 10);
+        orderQueue(sequencer);
+        long readTimestamp = sequencer.getLastTimestamp();
+        log.advanceBothClocks(300_000);
+        List<Submission> timed = LongStream.of(1, 2)
+                .mapToObj(id -> createSubmission(log.draftInsert(id)
+                        .withId(new TransactionId.Request("timed:" + log.getWallMicros() / 1_000 + ":" + id))
+                        .withReadTimestamp(readTimestamp)
+                        .withoutProbe()
+                        .buildRequest()))
+                .toList();
+
+        sequencer.submitRequests(timed);
+        Batch batch = sequencer.pollBatch();
+        batch.completeRequests(new AppendResult.Committed());
+
+        assertThat(timed)
+                .allSatisfy(submission -> assertThat(submission.getRecipient().getNow(null))
+                        .isInstanceOf(SequencerResponse.Committed.class));
+        assertThat(LogFormat.decodeControl(batch.assembleEntry().control())).isEmpty();
     }
 
     private void orderQueue(Sequencer sequencer) {

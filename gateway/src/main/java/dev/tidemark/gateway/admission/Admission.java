@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param largeResults the queries that are still producing rows after those
  * @param tableFreeQueries the queries that read no table, so that operators can read system views under overload
  * @param streams the COPY and SUBSCRIBE statements that run for as long as their client sends or reads
+ * @param bulkWrites the large batches that yield to point statements under overload
  * @param memory what sessions, planning and statements count their bytes in
  * @param transactionInputBytes the texts and parameters that large open transactions keep, which also count in {@code memory}
  * @param maxWaitMillis the timeout of a wait for a permit or for the memory of a message. Large work has a multiple of it.
@@ -26,6 +27,7 @@ public record Admission(
         CapacityPool largeResults,
         CapacityPool tableFreeQueries,
         CapacityPool streams,
+        BulkQueue bulkWrites,
         MemoryPool memory,
         AtomicLong transactionInputBytes,
         long maxWaitMillis) {
@@ -62,6 +64,7 @@ public record Admission(
                 new CapacityPool(
                         "concurrent queries without tables", MAX_TABLE_FREE_QUERIES, maxWaitMillis, null, meters),
                 new CapacityPool("concurrent streams", MAX_RUNNING_STREAMS, maxWaitMillis, memory, meters),
+                new BulkQueue(largeWaitMillis, memory, meters),
                 memory,
                 new AtomicLong(),
                 maxWaitMillis);

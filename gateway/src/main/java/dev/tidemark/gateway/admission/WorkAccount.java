@@ -96,6 +96,13 @@ public final class WorkAccount implements AutoCloseable {
         }
     }
 
+    /** Waits until {@code queue} admits a bulk write of {@code byteCount}. */
+    public void admitBulkWrite(BulkQueue queue, long byteCount) {
+        if (!queue.tryAdmit(byteCount)) {
+            runQueued(() -> queue.awaitAdmission(byteCount, cancellation.get()));
+        }
+    }
+
     private void admitCall(CapacityPool pool) {
         acquirePermit(pool);
         if (pool.isForSmallStatements()) {

@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.Admission;
+import dev.tidemark.gateway.admission.BulkRateLimit;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -37,6 +38,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
     final SessionResources resources;
     private final ClusterExecution execution;
     private boolean hasOnlyPointAccess = true;
+    private boolean hasStarted;
     private int referenceCount = 1;
 
     /** The bytes of the statements that {@link #execution} keeps, which stay on the session's account until it is closed. */
@@ -63,32 +65,74 @@ public sealed class AdmittedExecution permits OpenTransaction {
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
     StatementResult runQuery(Statement statement) {
-        return resources
-                .activity()
-                .runQuery(() -> runAdmitted(Phase.READING, selectQueryPool(statement), () -> {
-                    try {
-                        UpdateCursor rows = execution.executeQuery(statement, getCancellation());
-                        return retainResult(new StatementResult(
-                                0,
-                                ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
-                    } finally {
-                        reportReadTimestamp(statement);
-                    }
-                }));
+        return resources.activity().runQuery(() -> {
+            CapacityPool pool = selectQueryPool(statement);
+            long startNanos = System.nanoTime();
+            StatementResult result = runAdmitted(Phase.READING, pool, () -> startQuery(statement));
+            if (pool == resources.admission().pointStatements()) {
+                getBulkLimit().recordPointStatement(startNanos, System.nanoTime());
+            }
+            return result;
+        });
+    }
+
+    private StatementResult startQuery(Statement statement) {
+        try {
+            UpdateCursor rows = execution.executeQuery(statement, getCancellation());
+            return retainResult(new StatementResult(
+                    0, ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
+        } finally {
+            reportReadTimestamp(statement);
+        }
     }
 
     CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
         int statementCount = 0;
+        long inputBytes = 0;
         for (PendingTransaction transaction : transactions) {
             transaction.statements().forEach(this::recordAccess);
             statementCount += transaction.statements().size();
+            inputBytes += countInputBytes(transaction.statements());
         }
         CapacityPool pool =
                 selectWritePool(Iterables.getLast(transactions.getLast().statements(), null));
+        boolean isPointWrite = !hasStarted && hasOnlyPointAccess && inputBytes < BulkRateLimit.MIN_BULK_BYTES;
         long startNanos = System.nanoTime();
+        admitWrites(inputBytes);
         CommitReport report = runCommit(pool, () -> execution.commit(transactions, unorderedWrites, getCancellation()));
-        resources.metrics().recordCommitRound(statementCount, System.nanoTime() - startNanos);
+        long endNanos = System.nanoTime();
+        resources.metrics().recordCommitRound(statementCount, endNanos - startNanos);
+        if (report.statistics().attemptCount() > 0 && !report.timestamps().isEmpty()) {
+            getBulkLimit().recordCommit(endNanos - startNanos);
+        }
+        if (isPointWrite) {
+            getBulkLimit().recordPointStatement(startNanos, endNanos);
+        }
         return report.withResults(List.copyOf(Lists.transform(report.results(), this::retainResult)));
+    }
+
+    /** Lets bulk writes yield to point statements. Only the first call can wait, because later ones may hold a snapshot and locks. */
+    void admitWrites(long inputBytes) {
+        if (!hasStarted && inputBytes >= BulkRateLimit.MIN_BULK_BYTES) {
+            resources.activity().setPhase(Phase.WAITING_FOR_ADMISSION, null);
+            try {
+                resources.work().admitBulkWrite(resources.admission().bulkWrites(), inputBytes);
+            } finally {
+                resources.activity().setPhase(Phase.PROCESSING, null);
+            }
+        }
+    }
+
+    static long countInputBytes(List<Statement> statements) {
+        long byteCount = 0;
+        for (Statement statement : statements) {
+            byteCount += statement.digest().getInputBytes();
+        }
+        return byteCount;
+    }
+
+    private BulkRateLimit getBulkLimit() {
+        return resources.admission().bulkWrites().getLimit();
     }
 
     <T> T runCommit(CapacityPool pool, Supplier<T> commit) {
@@ -187,7 +231,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
 
     <T> T runAdmitted(Phase phase, CapacityPool pool, Supplier<T> call) {
         SessionActivity activity = resources.activity();
-
+        hasStarted = true;
         activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
         try {
             return resources.work().runAdmitted(pool, () -> {

@@ -140,6 +140,7 @@ final class OpenTransaction extends AdmittedExecution {
 
     void prefetchKeys(List<Statement> statements, WriteOptions options) {
         statements.forEach(this::recordAccess);
+        admitWrites(countInputBytes(statements));
         runAdmitted(Phase.BUFFERING, selectWritePool(null), () -> {
             transaction.prefetchKeys(statements, options, getCancellation());
             return statements;
@@ -149,6 +150,7 @@ final class OpenTransaction extends AdmittedExecution {
     boolean tryEvaluateLastStatements(List<Statement> statements, WriteOptions options) {
         throwIfFailed();
         statements.forEach(this::recordAccess);
+        admitWrites(countInputBytes(statements));
         return runAdmitted(
                 Phase.BUFFERING,
                 selectWritePool(null),
@@ -162,6 +164,7 @@ final class OpenTransaction extends AdmittedExecution {
         hasAttemptedWrite = true;
         resources.memory().checkTransactionBytes(statementBytes);
         recordAccess(statement);
+        admitWrites(statement.digest().getInputBytes());
         StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
             try {
                 return transaction.bufferWrite(statement, options, getCancellation());

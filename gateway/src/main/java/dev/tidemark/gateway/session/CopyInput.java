@@ -57,6 +57,7 @@ final class CopyInput implements ClientInput {
     private MemoryContext parserMemory = MemoryContext.UNTRACKED;
     private ByteBuffer unparsed = ByteBuffer.allocate(0);
     private int partialRowBytes;
+    private long prefetchedBytes;
 
     /** {@code mayHaveRequestId} is whether the COPY may need {@link #getDataHash}, which costs time for every byte. */
     CopyInput(MessageReader reader, CopyReader format, SessionActivity activity, boolean mayHaveRequestId) {
@@ -76,10 +77,15 @@ final class CopyInput implements ClientInput {
                 reservedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
                 chunks.add(chunk);
             }
+            prefetchedBytes = reservedBytes;
             return reservedBytes;
         } finally {
             memory.releaseBytes(reservedBytes);
         }
+    }
+
+    long getPrefetchedBytes() {
+        return prefetchedBytes;
     }
 
     /** Discards the rest of the data.  */

@@ -103,6 +103,10 @@ final class Portal {
         return resultFormats;
     }
 
+    long getInputBytes() {
+        return inputBytes;
+    }
+
     long getRetainedBytes() {
         return OVERHEAD_BYTES + inputBytes;
     }

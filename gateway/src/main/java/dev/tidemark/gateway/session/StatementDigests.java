@@ -60,6 +60,11 @@ final class StatementDigests {
             }
 
             @Override
+            public long getInputBytes() {
+                return getText().length() + portal.getInputBytes() + (input == null ? 0 : input.getPrefetchedBytes());
+            }
+
+            @Override
             public boolean isQuery() {
                 return portal.getPlan().getKind() == StatementKind.QUERY;
             }

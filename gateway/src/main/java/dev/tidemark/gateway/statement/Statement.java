@@ -56,6 +56,11 @@ public record Statement(
             return 0;
         }
 
+        /** Returns the size of the text, the parameters and the COPY data that arrived before the statement started. */
+        default long getInputBytes() {
+            return 0;
+        }
+
         default boolean isQuery() {
             return false;
         }

@@ -1,0 +1,134 @@
+package dev.tidemark.gateway.admission;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Limits the bytes per second of a gateway's bulk writes while its point statements are slow. Whatever the bottleneck is, the queue
+ * then forms in front of the bulk writes, and not in front of every statement. See journal/overload.md. Thread-safe.
+ */
+public final class BulkRateLimit {
+    /** A write or pipeline with this much text, parameters and COPY data is bulk. */
+    public static final int MIN_BULK_BYTES = 8 << 10;
+
+    /** About a third of what a processor can ingest, replicas included. Bulk writes get it however slow point statements are. */
+    static final long MIN_BYTES_PER_SECOND_PER_PROCESSOR = 384 << 10;
+
+    /** A point statement is slow above this latency and above {@link #IDLE_LATENCY_FACTOR} times that of an idle commit. */
+    static final long MIN_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    /** One write delays the next by at most this time, whatever its size. */
+    static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final double IDLE_LATENCY_FACTOR = 2.5;
+
+    /** The estimate of the idle latency may rise by this factor in each period, so it doubles in about half a minute. */
+    private static final double IDLE_LATENCY_DRIFT = 1.001;
+
+    /** The rate changes after this time and {@link #MIN_SAMPLE_COUNT} point statements, or else after the maximum time. */
+    private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MIN_SAMPLE_COUNT = 10;
+    private static final double MAX_SLOW_FRACTION = 0.1;
+    private static final double DECREASE_FACTOR = 0.85;
+    private static final double INCREASE_FACTOR = 1.04;
+
+    /** The limit ends once it is this multiple of the demand. */
+    private static final double MAX_UNUSED_FACTOR = 4;
+
+    /** A write may use this much time that earlier ones have left unused, which compensates for late wake-ups. */
+    private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final double UNLIMITED = Double.POSITIVE_INFINITY;
+
+    private final double minBytesPerNano;
+    private final LongAdder sampleCount = new LongAdder();
+    private final LongAdder slowCount = new LongAdder();
+
+    /** Updated without synchronization, because a lost sample does not matter. */
+    private volatile long periodMinCommitNanos = Long.MAX_VALUE;
+
+    private volatile long thresholdNanos = MIN_THRESHOLD_NANOS;
+    private volatile long periodStartNanos;
+    private double idleCommitNanos = Double.POSITIVE_INFINITY;
+    private double bytesPerNano = UNLIMITED;
+    private double averageBytesPerNano;
+    private long periodBytes;
+    private boolean hasDelayedWrite;
+    private long nextStartNanos;
+
+    BulkRateLimit(int processorCount, long nowNanos) {
+        minBytesPerNano = (double) processorCount * MIN_BYTES_PER_SECOND_PER_PROCESSOR / TimeUnit.SECONDS.toNanos(1);
+        periodStartNanos = nowNanos;
+        nextStartNanos = nowNanos;
+    }
+
+    /** Records the latency of any write that has passed through the log. */
+    public void recordCommit(long latencyNanos) {
+        if (latencyNanos < periodMinCommitNanos) {
+            periodMinCommitNanos = latencyNanos;
+        }
+    }
+
+    /** Records a query or write by primary key that is not bulk. */
+    public void recordPointStatement(long startNanos, long endNanos) {
+        // Without bulk writes no period ends, and nothing needs the samples.
+        if (endNanos - periodStartNanos <= 2 * MAX_PERIOD_NANOS) {
+            sampleCount.increment();
+            if (endNanos - startNanos > thresholdNanos) {
+                slowCount.increment();
+            }
+        }
+    }
+
+    /** Admits a write of {@code byteCount} and returns 0, or returns the time after which to ask again. */
+    synchronized long tryAdmit(long byteCount, long nowNanos) {
+        long periodNanos = nowNanos - periodStartNanos;
+        if (periodNanos >= (sampleCount.sum() >= MIN_SAMPLE_COUNT ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
+            adjustRate(periodNanos);
+            adjustThreshold();
+            periodStartNanos = nowNanos;
+        }
+        long delayNanos = nextStartNanos - nowNanos;
+        if (delayNanos > 0) {
+            hasDelayedWrite = true;
+            return delayNanos;
+        }
+        periodBytes += byteCount;
+        nextStartNanos = nowNanos
+                - Math.min(-delayNanos, MAX_CREDIT_NANOS)
+                + Math.min((long) (byteCount / bytesPerNano), MAX_DELAY_NANOS);
+        return 0;
+    }
+
+    /** Returns the limit, which is infinite while there is none. */
+    synchronized double getBytesPerSecond() {
+        return bytesPerNano * TimeUnit.SECONDS.toNanos(1);
+    }
+
+    private void adjustRate(long periodNanos) {
+        averageBytesPerNano += ((double) periodBytes / periodNanos - averageBytesPerNano) / 2;
+        long statementCount = sampleCount.sumThenReset();
+        long slowStatementCount = slowCount.sumThenReset();
+        if (statementCount == 0 || periodNanos > 2 * MAX_PERIOD_NANOS) {
+            bytesPerNano = UNLIMITED;
+        } else if (slowStatementCount > MAX_SLOW_FRACTION * statementCount) {
+            bytesPerNano = Math.max(minBytesPerNano, DECREASE_FACTOR * Math.min(bytesPerNano, averageBytesPerNano));
+        } else if (hasDelayedWrite || bytesPerNano < MAX_UNUSED_FACTOR * averageBytesPerNano) {
+            bytesPerNano *= INCREASE_FACTOR;
+        } else {
+            bytesPerNano = UNLIMITED;
+        }
+        periodBytes = 0;
+        hasDelayedWrite = false;
+    }
+
+    private void adjustThreshold() {
+        if (periodMinCommitNanos != Long.MAX_VALUE) {
+            idleCommitNanos = Math.min(periodMinCommitNanos, IDLE_LATENCY_DRIFT * idleCommitNanos);
+            thresholdNanos = Math.max(MIN_THRESHOLD_NANOS, (long) (IDLE_LATENCY_FACTOR * idleCommitNanos));
+            periodMinCommitNanos = Long.MAX_VALUE;
+        }
+    }
+}
