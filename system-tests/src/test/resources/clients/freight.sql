@@ -4,7 +4,7 @@ CREATE TABLE depots (
     id int PRIMARY KEY, code char(3) NOT NULL UNIQUE, name varchar(40) NOT NULL, is_open boolean NOT NULL DEFAULT true, opened_on date,
     location float8[], external_id uuid, UNIQUE (name, opened_on));
 CREATE TABLE shipments (
-    id bigint PRIMARY KEY, truck_id bigint NOT NULL, depot_id int NOT NULL, dock int CHECK (dock > 0), status text NOT NULL DEFAULT 'new',
+    id bigint PRIMARY KEY, truck_id bigint NOT NULL, depot_id int NOT NULL REFERENCES depots ON UPDATE CASCADE, dock int CHECK (dock > 0), status text NOT NULL DEFAULT 'new',
     weight numeric(8,2), eta timestamptz, details jsonb, version bigint NOT NULL DEFAULT 0);
 CREATE INDEX shipments_by_truck ON shipments (truck_id);
 CREATE TABLE reroutes (

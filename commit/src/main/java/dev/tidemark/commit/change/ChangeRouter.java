@@ -72,7 +72,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     DataSource addSpilledRows(DataSource committed, int index) {
         return exposesSpilledWrites
                         && spilledWrites != null
-                        && statements.get(index).readsTables()
+                        && statements.get(index).readsOverlay()
                 ? spilledWrites.createSource(committed, statements.subList(0, index))
                 : committed;
     }

@@ -58,6 +58,15 @@ public final class EffectBuilder {
         }
     }
 
+    /** Adds a change that a foreign key derives from the outputs. It counts toward neither the rows nor the result. */
+    void addCascadedChange(TableDefinition table, Row oldRow, @Nullable Row newRow, long diff) {
+        Row output = Row.of(oldRow, newRow, null);
+        if (diff > 0) {
+            checkRowSize(output);
+        }
+        WriteExpansion.expandRow(table, output, diff, updates);
+    }
+
     /** ADD COLUMN can take a stored row past the limit. A write may keep such a row, but not enlarge it. */
     private static void checkRowSize(Row output) {
         int rowBytes = getRowBytes(output, StatementPlan.Write.NEW_ROW);

@@ -1,7 +1,9 @@
 package dev.tidemark.commit.change;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Codec;
@@ -30,6 +32,7 @@ public final class ExecutablePlan {
     private final StatementPlan plan;
     private final DataflowPlan dataflow;
     private final @Nullable TableDefinition targetTable;
+    private final @Nullable ReferenceRules referenceRules;
     private final boolean readsTables;
     private final Set<String> settingNames;
     private final Set<Integer> sequenceIds;
@@ -54,12 +57,17 @@ public final class ExecutablePlan {
                 ? DataflowPlan.compileWrite(plan.source(), readCatalog)
                 : DataflowPlan.compile(plan.source(), readCatalog);
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
-        readsTables = Plans.readsTables(plan.source());
-        settingNames = Plans.collectSettings(plan.source());
+        referenceRules = plan instanceof StatementPlan.Write write ? ReferenceRules.findRules(write, catalog) : null;
+        // SET CONSTRAINTS reads for the checks of other statements.
+        readsTables = Plans.readsTables(plan.source())
+                || (plan instanceof StatementPlan.Write write && write.timing() != null);
+        settingNames = referenceRules == null
+                ? Plans.collectSettings(plan.source())
+                : Set.copyOf(Sets.union(Plans.collectSettings(plan.source()), referenceRules.collectSettings()));
         sequenceIds = Plans.collectSequenceIds(plan.source());
         resultTypeHash = hashTypes(listResultTypes(plan));
-        writeStrategy = WriteStrategy.choose(plan, dataflow);
-        rowShape = plan instanceof StatementPlan.Write write && targetTable != null
+        writeStrategy = referenceRules == null ? WriteStrategy.choose(plan, dataflow) : new WriteStrategy.General();
+        rowShape = plan instanceof StatementPlan.Write write && targetTable != null && referenceRules == null
                 ? RowShape.find(write, targetTable, writeStrategy)
                 : null;
         callsSleep = Plans.callsSleep(plan.source());
@@ -67,7 +75,8 @@ public final class ExecutablePlan {
                 && settingNames.isEmpty()
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
-        pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog));
+        pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog))
+                && (referenceRules == null || referenceRules.getCascadeTables().isEmpty());
         keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query
                 ? KeyQuery.tryCompile(query, catalog)
                 : null;
@@ -101,7 +110,12 @@ public final class ExecutablePlan {
         return targetTable;
     }
 
-    /** Returns false if the result is the same at every timestamp. */
+    /** Returns null unless the statement can violate a foreign key, or trigger its actions. */
+    public @Nullable ReferenceRules getReferenceRules() {
+        return referenceRules;
+    }
+
+    /** Returns false if the changes and the result rows are the same at every timestamp. */
     public boolean readsTables() {
         return readsTables;
     }
@@ -196,7 +210,9 @@ public final class ExecutablePlan {
 
     /** Returns whether a change set computed with this plan is also one of {@code other}, which is from a later catalog. */
     public boolean isEquivalent(ExecutablePlan other) {
-        return plan.equals(other.plan) && getUniqueConstraints().equals(other.getUniqueConstraints());
+        return plan.equals(other.plan)
+                && getUniqueConstraints().equals(other.getUniqueConstraints())
+                && ReferenceRules.areEquivalent(referenceRules, other.referenceRules);
     }
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,15 @@ final class KeyChecker {
         statements.stream()
                 .filter(LiveStatement::hasReceivedError)
                 .forEach(failed -> failed.getChanges().forEach(changes -> collectKeys(changes, keysByTable)));
-        source.prefetchReads(List.of(), keysByTable);
+        source.prefetchReads(List.of(), keysByTable, List.of());
+    }
+
+    /** Returns whether a duplicate that only the stage has found can belong to {@code statement}. */
+    static boolean mayHaveDuplicate(LiveStatement statement, Overlay overlay) {
+        return statement.insertsKeys()
+                && statement.getReceived() == null
+                && !overlay.isReadable(
+                        Objects.requireNonNull(statement.getTargetTable()).id());
     }
 
     private static Set<Bytes> getNewKeys(TableDefinition table, TableChanges changes) {

@@ -1,11 +1,14 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.reference.ReferenceEnforcer;
+import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.Dataflow;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.Environment;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.source.DataSource;
@@ -14,6 +17,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +35,13 @@ public final class LiveStatement implements AutoCloseable {
     private ChangeListener listener = ChangeListener.NONE;
     private @Nullable List<ReadSpec> initialReads;
     private @Nullable ReceivedResult received;
+    private @Nullable ReferenceRules referenceRules;
+
+    /** Present while a statement with {@link #referenceRules} is hydrated. */
+    private @Nullable ReferenceEnforcer references;
+
+    /** Whether the next updates come from a cascade, which may cancel those of the statement itself. */
+    private boolean hasCascades;
 
     /** Present only if the client receives the result before the commit. */
     private @Nullable ResultHasher hasher;
@@ -50,6 +61,7 @@ public final class LiveStatement implements AutoCloseable {
         this.plan = plan;
         this.inputs = inputs;
         this.evaluation = evaluation;
+        referenceRules = plan == null ? null : plan.getReferenceRules();
         effect = createEffectBuilder();
     }
 
@@ -74,6 +86,21 @@ public final class LiveStatement implements AutoCloseable {
     public static LiveStatement createFixed(Effect effect) {
         LiveStatement statement = createFinished(null);
         statement.changeSet = new ChangeSet.Fixed(effect);
+        return statement;
+    }
+
+    /** As {@link #createFixed(Effect)}, with the checks of the foreign keys of {@code catalog}. The effect must only insert rows. */
+    public static LiveStatement createFixed(Effect effect, Catalog catalog) {
+        LiveStatement statement = createFixed(effect);
+        for (TableChanges table : effect.changes()) {
+            if (ReferenceRules.findInsertRules(catalog.getTable(table.tableId()), catalog)
+                    instanceof ReferenceRules rules) {
+                statement.referenceRules = rules;
+                ReferenceEnforcer enforcer = statement.createEnforcer(rules, DataflowLimits.DEFAULT);
+                table.changes().forEach(change -> enforcer.addChange(table.tableId(), null, change.newRow(), 1));
+                statement.references = enforcer;
+            }
+        }
         return statement;
     }
 
@@ -135,6 +162,25 @@ public final class LiveStatement implements AutoCloseable {
 
     public boolean readsTables() {
         return plan != null && plan.readsTables();
+    }
+
+    /** Returns null unless the statement can violate a foreign key, or trigger its actions. */
+    public @Nullable ReferenceRules getReferenceRules() {
+        return referenceRules;
+    }
+
+    @Nullable
+    ReferenceEnforcer findReferences() {
+        return references;
+    }
+
+    /** Returns whether the statement or its foreign keys read the changes of earlier statements. */
+    boolean readsOverlay() {
+        return readsTables() || referenceRules != null;
+    }
+
+    DataSource getSource() {
+        return inputs.getSource();
     }
 
     boolean isCopy() {
@@ -203,6 +249,10 @@ public final class LiveStatement implements AutoCloseable {
             live.dataflow().close();
             evaluation = new Evaluation.Finished(null);
         }
+        if (references != null) {
+            references.close();
+            references = null;
+        }
         rows.close();
     }
 
@@ -257,6 +307,7 @@ public final class LiveStatement implements AutoCloseable {
         DataflowPlan.Mode mode = readsTables() ? DataflowPlan.Mode.LIVE : DataflowPlan.Mode.ONE_SHOT;
         Dataflow started = Objects.requireNonNull(plan).getDataflow().start(createEnvironment(host), mode);
         evaluation = new Evaluation.Live(started, false);
+        references = referenceRules == null ? null : createEnforcer(referenceRules, host.getDataflowLimits());
         SqlError error = null;
         // The rows outlive the evaluation.
         rows = new ResultRows(host.getDataflowLimits().memory().getRoot(), plan.getPlan());
@@ -264,7 +315,7 @@ public final class LiveStatement implements AutoCloseable {
             // No later update can retract the error of a blind statement, so the rest of its input is not needed.
             for (List<Update> batch = cursor.next(); batch != null; batch = cursor.next()) {
 
-                batch.forEach(update -> effect.addOutput(update.row(), update.diff()));
+                batch.forEach(this::addOutput);
 
                 if (!readsTables() && !started.getErrors().isEmpty()) {
                     break;
@@ -283,11 +334,44 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
+    private ReferenceEnforcer createEnforcer(ReferenceRules rules, DataflowLimits limits) {
+        return new ReferenceEnforcer(rules, getContext(), limits, (table, oldRow, newRow, diff) -> {
+            hasCascades = true;
+            effect.addCascadedChange(table, oldRow, newRow, diff);
+        });
+    }
+
+    private void addOutput(Update output) {
+        effect.addOutput(output.row(), output.diff());
+        if (references != null) {
+            references.addChange(
+                    Objects.requireNonNull(getTargetTable()).id(),
+                    (Row) output.row().get(StatementPlan.Write.OLD_ROW),
+                    (Row) output.row().get(StatementPlan.Write.NEW_ROW),
+                    output.diff());
+        }
+    }
+
+    /** Adds the changes that foreign keys derive from those of the dataflow, unless that has failed. */
+    void deriveCascades(long timestamp, TransactionHost host) {
+        if (references != null && evaluation instanceof Evaluation.Live && findDataflowError() == null) {
+            references.deriveCascades(getSource(), timestamp, host.getCancellation());
+        }
+    }
+
+    /** As {@link #advanceTimestamp(long, ChangeListener)}, and the same for what its foreign keys have read. */
+    void advanceTimestamp(long previousTimestamp, long timestamp, ChangeListener newListener) {
+        if (references != null) {
+            references.advanceTimestamp(getSource(), previousTimestamp, timestamp);
+        }
+        advanceTimestamp(timestamp, newListener);
+    }
+
     void advanceTimestamp(long timestamp, ChangeListener newListener) {
         listener = newListener;
         if (evaluation instanceof Evaluation.Live live) {
             evaluation = new Evaluation.Live(live.dataflow(), true);
-            live.dataflow().advance(timestamp).drain(update -> effect.addOutput(update.row(), update.diff()));
+            live.dataflow().advance(timestamp).drain(this::addOutput);
         }
     }
 
@@ -296,8 +380,14 @@ public final class LiveStatement implements AutoCloseable {
         effect.addStagedChanges(staged);
     }
 
-    /** Discards the change set of a statement that reads tables, so that it can be hydrated again. */
+    /** Discards what it has read, and the change set if that depends on it, so that the statement can be evaluated again. */
     void reset() {
+        if (!readsTables()) {
+            if (references != null) {
+                references.forgetReads();
+            }
+            return;
+        }
         close();
         evaluation = new Evaluation.Pending();
         changeSet = new ChangeSet.InMemory();
@@ -328,7 +418,10 @@ public final class LiveStatement implements AutoCloseable {
 
     @Nullable
     SqlError findEvaluationError() {
-        return evaluation instanceof Evaluation.Live ? findDataflowError() : getFixedError();
+        SqlError error = evaluation instanceof Evaluation.Live ? findDataflowError() : getFixedError();
+        return error != null || references == null
+                ? error
+                : references.findCascadeError(received == null ? null : received.error());
     }
 
     /** Returns the changes as of the last successful {@link #resolveChanges}, or none if they are only in the stage. */
@@ -389,7 +482,7 @@ public final class LiveStatement implements AutoCloseable {
 
     private void addTableUpdate(TableUpdate update) {
         if (changeSet instanceof ChangeSet.InMemory inMemory) {
-            inMemory.addUpdate(update, isCatchingUp());
+            inMemory.addUpdate(update, isCatchingUp() || hasCascades);
         }
         listener.addUpdate(this, update);
     }

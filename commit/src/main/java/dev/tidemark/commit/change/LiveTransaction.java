@@ -1,6 +1,5 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.DataSource;
@@ -11,13 +10,11 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +30,7 @@ public final class LiveTransaction implements AutoCloseable {
     private final ChangeRouter router;
     private final boolean mustStaySmall;
     private final KeyChecker keys;
+    private final ReferenceSchedule references;
     private final StreamedQueries streamedQueries;
 
     private Catalog catalog;
@@ -66,16 +64,18 @@ public final class LiveTransaction implements AutoCloseable {
         streamedQueries = new StreamedQueries(host.getDataflowLimits().memory());
         overlay = new Overlay(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
+        references = new ReferenceSchedule(statements, host.getDataflowLimits().memory());
     }
 
     public void add(LiveStatement statement) {
         if (partialCatchUp != null) {
             restartPass();
         }
-        if (statement.readsTables()) {
+        if (statement.readsOverlay()) {
             probeKeysBefore(statements.size());
         }
         statements.add(statement);
+        references.registerLastStatement();
     }
 
     /** Makes the blind writes that outgrow the memory from now on keep their rows in temporary files. */
@@ -88,10 +88,22 @@ public final class LiveTransaction implements AutoCloseable {
         router.exposeSpilledWrites();
     }
 
+    /** Declares the index after the last statement of each transaction. That statement fails if a deferred foreign key is violated. */
+    public void markTransactionEnds(Supplier<List<Integer>> endIndexes) {
+        if (references.hasDeferrableKeys()) {
+            references.setTransactionEnds(endIndexes.get());
+            restartPass();
+        }
+    }
+
+    public boolean hasDeferrableKeys() {
+        return references.hasDeferrableKeys();
+    }
+
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
     public void markComplete() {
         complete = true;
-        if (!streamedQueries.hasQueryAfter(statements.size() - 1)) {
+        if (!streamedQueries.hasQueryAfter(statements.size() - 1) && !references.readsOwnChanges()) {
             router.markComplete();
         }
         if (router.isStaged() && lastReaderIndex < 0) {
@@ -107,31 +119,8 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Reads, in one round, what the statements that are not evaluated yet will certainly read. */
     public void prefetchReads() {
-        List<ReadSpec> reads = new ArrayList<>();
-        Map<Integer, Set<Bytes>> keysByTable = new HashMap<>(0);
-        for (LiveStatement statement : statements.subList(succeededCount, statements.size())) {
-            if (complete && router.isStaged()) {
-                break;
-            }
-            if (statement.readsTables()) {
-                if (statements.size() > 1 && !statement.isHydrated()) {
-                    reads.addAll(statement.getInitialReads());
-                }
-                continue;
-            }
-            if (complete) {
-                hydrateIfNecessary(statement);
-            } else if (statement.isPointAccess() && router.retainsUpdates()) {
-                router.runPrefetch(() -> hydrateIfNecessary(statement));
-            } else {
-                // The statement may be skipped, and its updates could not be retracted if they were only in the stage.
-                break;
-            }
-            if (!mayDeferProbe(statement) && statement.resolveChanges(catalog) == null) {
-                statement.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable));
-            }
-        }
-        source.prefetchReads(reads, keysByTable);
+        new ReadPrefetcher(source, router, keys, this::hydrateIfNecessary, this::mayDeferProbe)
+                .prefetchReads(statements, succeededCount, complete, catalog);
     }
 
     /**
@@ -278,6 +267,7 @@ public final class LiveTransaction implements AutoCloseable {
                 && router.isStaged()
                 && succeededCount == statements.size()
                 && !streamedQueries.isCatchingUp()
+                && !references.readsOwnChanges()
                 && (router.consolidateUpdates() || partialCatchUp == null)) {
             startPartialCatchUp();
         }
@@ -287,8 +277,9 @@ public final class LiveTransaction implements AutoCloseable {
         timestamp = newTimestamp;
         if (!isSmall()) {
             PartialCatchUp partial = partialCatchUp;
-            Runnable pass =
-                    partial == null ? this::advanceDataflows : () -> advancePartially(partial, previousTimestamp);
+            Runnable pass = partial == null
+                    ? () -> advanceDataflows(previousTimestamp)
+                    : () -> advancePartially(partial, previousTimestamp);
             source.runWithChanges(statements, previousTimestamp, pass);
         } else if (updateCount > 0) {
             source.startReevaluation();
@@ -314,18 +305,13 @@ public final class LiveTransaction implements AutoCloseable {
         }
         // It is one whose keys cannot be probed. The key was absent for those with a received result.
         int index = succeededCount - 1;
-        while (index > 0 && !mayHaveDuplicate(statements.get(index))) {
+        while (index > 0 && !KeyChecker.mayHaveDuplicate(statements.get(index), overlay)) {
             index--;
         }
         succeededCount = Math.max(index, 0);
-        error = mayHaveDuplicate(statements.get(succeededCount)) ? duplicate : ReceivedResult.CONFLICT;
-    }
-
-    private boolean mayHaveDuplicate(LiveStatement statement) {
-        return statement.insertsKeys()
-                && statement.getReceived() == null
-                && !overlay.isReadable(
-                        Objects.requireNonNull(statement.getTargetTable()).id());
+        error = KeyChecker.mayHaveDuplicate(statements.get(succeededCount), overlay)
+                ? duplicate
+                : ReceivedResult.CONFLICT;
     }
 
     /** Repeats the pass without deferring a probe. It finds every duplicate key except in changes that are only in the stage. */
@@ -491,10 +477,16 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void finishStatement(LiveStatement statement) {
+        statement.deriveCascades(timestamp, host);
         error = statement.resolveChanges(catalog);
         checkStatement(statement, statement.getChanges(), overlay);
-        if (error == null) {
-            applyStatement(statement);
+        if (error != null) {
+            return;
+        }
+        applyStatement(statement);
+        if (references.needsFinalCheck(succeededCount - 1)) {
+            error = references.checkTransaction(succeededCount - 1, createSource(source, overlay), timestamp);
+            succeededCount -= error == null ? 0 : 1;
         }
     }
 
@@ -507,8 +499,14 @@ public final class LiveTransaction implements AutoCloseable {
             hasDeferredProbes |= defersProbe && statement.insertsKeys();
             error = keys.findFirstCollision(newChanges, earlier, defersProbe);
         }
+        if (error == null && statement.readsOverlay()) {
+            error = references.checkStatement(succeededCount, statement.getSource(), timestamp);
+        }
         if (statement.getReceived() != null) {
             error = statement.givesReceivedResult(error) ? null : ReceivedResult.CONFLICT;
+        }
+        if (error == null && statement.readsOverlay()) {
+            error = references.checkSingleStatement(succeededCount, statement.getSource(), timestamp);
         }
     }
 
@@ -531,7 +529,7 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void resetReaders() {
-        statements.stream().filter(LiveStatement::readsTables).forEach(LiveStatement::reset);
+        statements.forEach(LiveStatement::reset);
         router.recountUpdates();
         restartPass();
     }
@@ -549,7 +547,7 @@ public final class LiveTransaction implements AutoCloseable {
      * Feeds every hydrated dataflow the new updates, and the changes in the change sets of the statements before it. The
      * dataflows after a statement that fails now are left behind, so the caller must treat that failure as final.
      */
-    private void advanceDataflows() {
+    private void advanceDataflows(long previousTimestamp) {
         Overlay previousOverlay = new Overlay(host.getDataflowLimits().memory());
         restartPass();
         while (error == null
@@ -560,7 +558,7 @@ public final class LiveTransaction implements AutoCloseable {
             List<TableChanges> previousChanges = statement.getVisibleChanges();
             int index = succeededCount;
             statement.setSource(createSource(router.addSpilledRows(source, succeededCount), previousOverlay));
-            statement.advanceTimestamp(timestamp, router);
+            statement.advanceTimestamp(previousTimestamp, timestamp, router);
             finishStatement(statement);
             previousOverlay.applyStatement(index, statement, previousChanges);
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
@@ -64,7 +65,10 @@ public final class Overlay {
         applyChanges(changes);
         TableDefinition table = statement.getTargetTable();
         if (table != null && statement.isOnlyStaged() && !statement.hasReceivedError()) {
-            unreadableTableIds.add(table.id());
+            markUnreadable(table);
+            if (statement.getReferenceRules() instanceof ReferenceRules rules) {
+                rules.getCascadeTables().forEach(this::markUnreadable);
+            }
         }
         Integer discardIndex = statement.getDiscardIndex();
         if (discardIndex != null && !changes.isEmpty()) {
@@ -73,6 +77,11 @@ public final class Overlay {
         while (!undoneChanges.isEmpty() && undoneChanges.getLast().discardIndex() == index) {
             revertChanges(undoneChanges.removeLast().changes());
         }
+    }
+
+    private void markUnreadable(TableDefinition table) {
+        unreadableTableIds.add(table.id());
+        table.uniqueConstraints().forEach(constraint -> unreadableTableIds.add(constraint.keyTableId()));
     }
 
     /** Reverts {@code tables}, which must be the last changes that were applied and not reverted. */

@@ -76,7 +76,8 @@ final class PartialCatchUp {
         LiveStatement statement = statements.get(index);
         int knownCount = statement.getUpdates().size();
         statement.setSource(pass.createSource(committed));
-        statement.advanceTimestamp(timestamp, router);
+        statement.advanceTimestamp(pass.getPreviousTimestamp(), timestamp, router);
+        statement.deriveCascades(timestamp, host);
         visitUpdates(index, knownCount, pass::addCorrection);
         if (statement.hasReceivedError()) {
             // Any of its keys may be the one that must still collide.

@@ -67,6 +67,10 @@ final class PartialPass implements AutoCloseable {
         log.listEntriesAfter(previousTimestamp).forEach(entry -> loadKey(entry.update.tableId(), entry.update.key()));
     }
 
+    long getPreviousTimestamp() {
+        return previousTimestamp;
+    }
+
     /** Returns the changes to the loaded keys that the next statement sees. */
     Overlay getOverlay() {
         return current;

@@ -40,7 +40,8 @@ public final class ReadSet {
     private long sizeBytes;
 
     public synchronized void add(ReadSpec spec) {
-        ReadSpec selection = new ReadSpec(spec.tableId(), spec.condition(), spec.filter(), null);
+        ReadSpec selection = new ReadSpec(
+                spec.tableId(), spec.condition(), spec.filter(), spec.countsKeys() ? spec.reduction() : null);
         if (spec.condition() instanceof KeyCondition.Equal equal) {
             ReadSpec shape = WorkingSet.removeKeys(selection);
             KeySet keySet = keySets.get(shape);

@@ -36,6 +36,9 @@ final class RecordingSource implements DataSource {
     /** Every page of a read repeats its keys, so the cost of one read is quadratic in them. */
     private static final int MAX_PROBE_KEY_COUNT = 16_384;
 
+    /** A table can have many foreign keys, whose probes must not multiply the size of a request. */
+    private static final int MAX_PARENT_KEY_COUNT = 65_536;
+
     /** Queries usually share a few small plans. A larger one has large literals, and is likely to be its query's own. */
     private static final int MAX_UNCOUNTED_PLAN_BYTES = 8 << 10;
 
@@ -175,9 +178,9 @@ final class RecordingSource implements DataSource {
 
     /**
      * Reads whatever is missing of {@code specs} and of the primary keys {@code keysByTable}, all at once. It gives up on one
-     * of {@code specs} that does not fit the budget.
+     * of {@code specs} that does not fit the budget. Like the keys, {@code parentReads} are bounded by the changes and not by the budget.
      */
-    void prefetchReads(List<ReadSpec> specs, Map<Integer, Set<Bytes>> keysByTable) {
+    void prefetchReads(List<ReadSpec> specs, Map<Integer, Set<Bytes>> keysByTable, List<ReadSpec> parentReads) {
         List<Update> knownRows = new ArrayList<>();
         List<ReadSpec> missingReads = new ArrayList<>(specs.size());
         for (ReadSpec spec : specs) {
@@ -193,6 +196,7 @@ final class RecordingSource implements DataSource {
                             fetches.add(new Fetch(spec, remote.read(spec, currentTimestamp), List.of(), false)));
             Map<ReadSpec, UpdateCursor> probes = new LinkedHashMap<>(0);
             keysByTable.forEach((tableId, keys) -> openProbe(catalog.get().getTable(tableId), keys, knownRows, probes));
+            openParentProbes(parentReads, knownRows, probes);
             finishProbes(probes, knownRows);
             fetches.forEach(Fetch::readWhileCarried);
         } finally {
@@ -329,6 +333,16 @@ final class RecordingSource implements DataSource {
             if (batch.size() == MAX_PROBE_KEY_COUNT) {
                 finishProbes(probes, rows);
                 probes.clear();
+            }
+        }
+    }
+
+    private void openParentProbes(List<ReadSpec> specs, List<Update> rows, Map<ReadSpec, UpdateCursor> probes) {
+        int keyCount = 0;
+        for (ReadSpec spec : specs.isEmpty() ? specs : mergeKeys(specs)) {
+            keyCount += WorkingSet.getKeys(spec).size();
+            if (keyCount <= MAX_PARENT_KEY_COUNT && workingSet.lookUp(spec, rows) instanceof ReadSpec missing) {
+                probes.put(missing, remote.read(missing, currentTimestamp));
             }
         }
     }

@@ -51,6 +51,10 @@ final class StatementInputs {
         return List.copyOf(sequenceValues);
     }
 
+    DataSource getSource() {
+        return Objects.requireNonNull(source);
+    }
+
     /** Applies to the running evaluation too. */
     void setSource(DataSource newSource) {
         source = newSource;

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,7 +252,9 @@ public final class WorkingSet {
     }
 
     private static KeyCondition.@Nullable Equal findPlainEquality(ReadSpec spec) {
-        return spec.reduction() == null && spec.condition() instanceof KeyCondition.Equal equal ? equal : null;
+        return (spec.reduction() == null || spec.countsKeys()) && spec.condition() instanceof KeyCondition.Equal equal
+                ? equal
+                : null;
     }
 
     private static final class Group {
@@ -285,8 +288,11 @@ public final class WorkingSet {
             }
             KeyCondition.Equal equal = Objects.requireNonNull(findPlainEquality(shape));
             Map<Bytes, List<Update>> result = new HashMap<>();
+            List<Integer> columns = shape.reduction() == null
+                    ? equal.columns()
+                    : IntStream.range(0, equal.columns().size()).boxed().toList();
             for (Update update : updates) {
-                result.computeIfAbsent(KeyCodec.encodeColumns(update.row(), equal.columns()), _ -> new ArrayList<>(2))
+                result.computeIfAbsent(KeyCodec.encodeColumns(update.row(), columns), _ -> new ArrayList<>(2))
                         .add(update);
             }
             return result;

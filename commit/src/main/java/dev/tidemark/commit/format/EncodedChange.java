@@ -92,6 +92,10 @@ public final class EncodedChange {
         return (array[offset] & PATCH_BIT) != 0;
     }
 
+    public static boolean hasNewRow(byte[] array, int offset) {
+        return (array[offset] & NEW_ROW_BIT) != 0;
+    }
+
     /** Consumes the change at {@code reader}, which reads {@code array}. */
     static RowChange read(byte[] array, ByteReader reader) {
         return new EncodedChange(array, reader).decode(reader);

@@ -26,12 +26,20 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
     private static final int COLUMN_READ = 1;
     private static final int OTHER_READ = 2;
 
+    /** A read that only found that some primary keys are present. */
+    private static final int PRESENCE_READ = 3;
+
     /** Tells whether something may have changed. It may answer true for what has not, but never false for what has. */
     public interface ChangeFilter {
         boolean mayHaveChangedTable(int tableId);
 
         /** Returns whether a row whose primary key has one of {@code hashes} may have changed. It may overwrite them. */
         boolean mayHaveChangedKeys(int tableId, int[] hashes);
+
+        /** The same for a row that was deleted. */
+        default boolean mayHaveDeletedKeys(int tableId, int[] hashes) {
+            return mayHaveChangedKeys(tableId, hashes);
+        }
 
         /** The same for a row whose {@code columns} have a key with one of {@code hashes} before or after the change. */
         boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes);
@@ -42,7 +50,7 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
         ByteWriter summary = new ByteWriter(32);
         for (CarriedRead read : reads) {
             if (!WorkingSet.isHint(read.spec())) {
-                writeSummary(summary, read.spec(), catalog.getTable(read.spec().tableId()));
+                writeSummary(summary, read, catalog.getTable(read.spec().tableId()));
             }
         }
         return new CarriedReads(Bytes.wrap(summary.toByteArray()), CarriedReadCodec.encodeReads(reads, changes));
@@ -56,6 +64,7 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
             int kind = reader.readByte();
             boolean mayHaveChanged = switch (kind) {
                 case PRIMARY_KEY_READ -> filter.mayHaveChangedKeys(tableId, readHashes(reader));
+                case PRESENCE_READ -> filter.mayHaveDeletedKeys(tableId, readHashes(reader));
                 case COLUMN_READ -> filter.mayHaveChangedColumns(tableId, readColumns(reader), readHashes(reader));
                 default -> filter.mayHaveChangedTable(tableId);
             };
@@ -66,14 +75,16 @@ public record CarriedReads(Bytes summary, Bytes encoded) {
         return false;
     }
 
-    private static void writeSummary(ByteWriter summary, ReadSpec spec, TableDefinition table) {
+    private static void writeSummary(ByteWriter summary, CarriedRead read, TableDefinition table) {
+        ReadSpec spec = read.spec();
         summary.writeFixedInt(spec.tableId());
         if (!(spec.condition() instanceof KeyCondition.Equal equal)) {
             summary.writeByte(OTHER_READ);
             return;
         }
         if (equal.columns().equals(table.primaryKey())) {
-            summary.writeByte(PRIMARY_KEY_READ);
+            summary.writeByte(
+                    spec.countsKeys() && read.rows().size() == equal.keys().size() ? PRESENCE_READ : PRIMARY_KEY_READ);
         } else {
             summary.writeByte(COLUMN_READ);
             summary.writeUnsigned(equal.columns().size());

@@ -118,6 +118,10 @@ public final class ChangeCursor {
         return length;
     }
 
+    public boolean hasNewRow() {
+        return EncodedChange.hasNewRow(array, offset);
+    }
+
     public EncodedChange getChange() {
         return new EncodedChange(array, offset);
     }

@@ -191,12 +191,17 @@ final class FoldEvaluator {
         for (ReadSpec spec : specs) {
             TableDefinition table = catalog.getTable(spec.tableId());
             List<Update> updates = tail.selectUpdates(spec, table, request.readTimestamp(), budgets.scan());
-            if (!updates.isEmpty()) {
+            if (changesResult(spec, updates)) {
                 recordConflict(table, updates);
                 return true;
             }
         }
         return false;
+    }
+
+    /** An update of a parent's other columns is no conflict for the check of a foreign key. */
+    private static boolean changesResult(ReadSpec spec, List<Update> updates) {
+        return !(spec.countsKeys() ? Updates.accumulate(spec, updates) : updates).isEmpty();
     }
 
     /** The answer is exact for live reads, and for carried reads may be a false positive. */
@@ -288,6 +293,7 @@ final class FoldEvaluator {
             if (current == null) {
                 List<Update> updates = tail.selectUpdates(
                         spec, (key == null ? spec : key).condition(), table, request.readTimestamp(), budgets.scan());
+                updates = changesResult(spec, updates) ? updates : List.of();
                 if (updateCount == 0 && !updates.isEmpty()) {
                     recordConflict(table, updates);
                 }
@@ -333,6 +339,9 @@ final class FoldEvaluator {
                 live.setReceived(statement.received());
                 transaction.add(live);
             }
+            transaction.markTransactionEnds(() -> request.transactions().stream()
+                    .map(CommitRequest.TransactionEnd::endIndex)
+                    .toList());
             transaction.evaluateStatements();
             List<EncodedEffect> effects = new ArrayList<>(transaction.getSucceededCount());
             transaction
@@ -388,7 +397,7 @@ final class FoldEvaluator {
         }
         EncodedEffect effect = statement.effect();
         return effect != null
-                ? LiveStatement.createFixed(effect.decode())
+                ? LiveStatement.createFixed(effect.decode(), catalog)
                 : LiveStatement.createFailed(Objects.requireNonNull(request.error()));
     }
 

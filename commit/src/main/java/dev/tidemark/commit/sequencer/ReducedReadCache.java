@@ -55,7 +55,9 @@ final class ReducedReadCache {
         Map<ReadSpec, ReadSpec> keys = new HashMap<>();
         for (CarriedRead read : reads) {
             ReadSpec spec = read.spec();
-            if (spec.reduction() instanceof ReadSpec.Accumulate && read.rows().size() <= MAX_ROW_COUNT) {
+            if (spec.reduction() instanceof ReadSpec.Accumulate
+                    && !spec.countsKeys()
+                    && read.rows().size() <= MAX_ROW_COUNT) {
                 keys.put(spec, spec);
             } else if (spec.reduction() instanceof ReadSpec.TopRows top
                     && top.isHint()

@@ -283,6 +283,10 @@ final class Tail {
         return updates;
     }
 
+    boolean mayHaveDeletedRow(int tableId, long afterTimestamp) {
+        return Arrays.stream(listShards(tableId)).anyMatch(shard -> shard.mayHaveDeletedRow(tableId, afterTimestamp));
+    }
+
     /** Returns the shards that a read of the table must examine. */
     private TailShard[] listShards(int tableId) {
         if (!router.isUnsharded(tableId)) {

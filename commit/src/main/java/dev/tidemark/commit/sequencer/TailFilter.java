@@ -19,6 +19,11 @@ record TailFilter(Tail tail, long afterTimestamp, WorkBudget scanBudget, IntPred
     }
 
     @Override
+    public boolean mayHaveDeletedKeys(int tableId, int[] hashes) {
+        return tail.mayHaveDeletedRow(tableId, afterTimestamp) && mayHaveChangedKeys(tableId, hashes);
+    }
+
+    @Override
     public boolean mayHaveChangedColumns(int tableId, List<Integer> columns, int[] hashes) {
         return isChecked.test(tableId)
                 && tail.mayHaveChangedColumns(tableId, columns, hashes, afterTimestamp, scanBudget);

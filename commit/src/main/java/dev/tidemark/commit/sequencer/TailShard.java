@@ -91,6 +91,8 @@ final class TailShard {
                 invalidateTable(table.tableId, timestamp);
             } else {
                 table.newestSequence = ring.append(timestamp, changes, table.newestSequence);
+                table.deletionTimestamp =
+                        changes.hasNewRow() ? table.deletionTimestamp : Math.max(table.deletionTimestamp, timestamp);
             }
         }
         addBounds(table, previousSequence, effect.bounds());
@@ -163,6 +165,11 @@ final class TailShard {
     boolean mayHaveChangedTable(int tableId, long afterTimestamp) {
         TableTail table = getTable(tableId);
         return table.lacksAnyChange(afterTimestamp) || ring.isAfter(table.newestSequence, afterTimestamp);
+    }
+
+    boolean mayHaveDeletedRow(int tableId, long afterTimestamp) {
+        TableTail table = getTable(tableId);
+        return table.lacksAnyChange(afterTimestamp) || table.deletionTimestamp > afterTimestamp;
     }
 
     boolean mayHaveChangedKey(int tableId, int keyHash, long afterTimestamp) {
@@ -377,6 +384,9 @@ final class TailShard {
         private long newestSequence = ChangeRing.NONE;
         /** The tail holds every change after this timestamp, except those of {@link #stagedCommits}. */
         private long horizon;
+
+        /** No change after this timestamp deletes a row. */
+        private long deletionTimestamp = Long.MIN_VALUE;
 
         /** That of the newest of {@link #stagedCommits}. */
         private long stagedTimestamp = Long.MIN_VALUE;

@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow.source;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Codec;
@@ -38,6 +39,21 @@ public record ReadSpec(
 
     public ReadSpec withReduction(@Nullable Reduction newReduction) {
         return new ReadSpec(tableId, condition, filter, newReduction);
+    }
+
+    /** Returns whether it only counts the rows of each key of its condition, so that a change of other columns does not affect it. */
+    public boolean countsKeys() {
+        return filter == null
+                && reduction instanceof Accumulate(Accumulation accumulation, StoredAccumulation stored)
+                && stored == null
+                && accumulation.filter() == null
+                && accumulation.sums().isEmpty()
+                && accumulation.extremeKeyCount() == 0
+                && !accumulation.keys().isEmpty()
+                && Lists.transform(
+                                accumulation.keys(),
+                                key -> key instanceof Expression.Column column ? column.index() : -1)
+                        .equals(condition.getColumns());
     }
 
     /** Returns the approximate heap size, for a cache that retains it. Constants and keys can be of any size. */

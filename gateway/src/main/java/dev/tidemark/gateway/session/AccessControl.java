@@ -16,6 +16,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.catalog.UserDefinition.Role;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.DataStatement;
 import java.util.List;
 
 /**
@@ -140,7 +141,8 @@ final class AccessControl {
     private static Role getRequiredRole(CompiledStatement statement) {
         return switch (statement.getKind()) {
             case QUERY, SUBSCRIBE, SESSION -> Role.READ_ONLY;
-            case BLIND_WRITE, READ_DEPENDENT_WRITE -> Role.READ_WRITE;
+            case BLIND_WRITE, READ_DEPENDENT_WRITE ->
+                statement.parsed().node() instanceof DataStatement.SetConstraints ? Role.READ_ONLY : Role.READ_WRITE;
             case DDL ->
                 statement.getAction() instanceof Action.Ddl ddl && ddl.plan().administrative()
                         ? Role.ADMINISTRATOR

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.pipeline.BoundSnapshot;
 import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.wire.Formats;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageWriter;
@@ -117,8 +118,13 @@ final class Portal {
     }
 
     /** Returns the plan of one part for the catalog that the coordinator runs with. */
-    ExecutablePlan getExecutable(Catalog catalog, int partIndex) {
-        return updatePlan(catalog).executables().get(partIndex);
+    ExecutablePlan getExecutable(Catalog catalog, int partIndex, int partCount) {
+        List<ExecutablePlan> parts = updatePlan(catalog).executables();
+        if (parts.size() != partCount) {
+            // A new foreign key has changed the tables of TRUNCATE ... CASCADE.
+            throw new PlanChangedException().toError().toException();
+        }
+        return parts.get(partIndex);
     }
 
     /** Plans the statement again if {@code catalog} has another version, and returns the plan. */

@@ -227,7 +227,8 @@ final class ResultWriter {
     static String formatTag(Portal portal, long rowCount) {
         String tag = portal.getPlan().parsed().commandTag();
         return switch (portal.getPlan().getAction()) {
-            case Action.Query _, Action.Write _, Action.CopyIn _, Action.CopyOut _ -> tag + " " + rowCount;
+            case Action.Write write -> write.plan().timing() == null ? tag + " " + rowCount : tag;
+            case Action.Query _, Action.CopyIn _, Action.CopyOut _ -> tag + " " + rowCount;
             case Action.Ddl _ -> tag.equals("SELECT") ? tag + " " + rowCount : tag;
             case Action.Session session ->
                 session.command() instanceof SessionCommand.Fetch ? tag + " " + rowCount : tag;

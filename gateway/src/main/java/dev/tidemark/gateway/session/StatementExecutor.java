@@ -442,13 +442,14 @@ final class StatementExecutor {
         if (takesLocks) {
             access.checkLockingRead(settings.getValues().readOnly());
         }
+        int partCount = portal.getPlan().executables().size();
         Statement statement = new Statement(
                 catalog -> {
                     access.checkRole(portal.getPlan(), catalog);
                     if (takesLocks) {
                         access.checkLockingRole(catalog);
                     }
-                    return portal.getExecutable(catalog, partIndex);
+                    return portal.getExecutable(catalog, partIndex, partCount);
                 },
                 () -> portal.getPlan().planned().namedColumns(),
                 context,

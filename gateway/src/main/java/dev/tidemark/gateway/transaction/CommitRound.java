@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
@@ -109,6 +110,7 @@ final class CommitRound {
 
     private CommitReport evaluateAndCommit() {
         state.setPhase(Progress.Phase.READING);
+        liveTransaction.markTransactionEnds(() -> Lists.transform(boundaries, Boundary::endIndex));
         liveTransaction.markComplete();
         // A round with more transactions than these two stays small.
         if (boundaries.size() == 2) {

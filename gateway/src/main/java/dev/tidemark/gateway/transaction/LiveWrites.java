@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.statement.CatalogChange;
@@ -155,9 +156,15 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
         }
         boolean hasSucceededAtSnapshot =
                 snapshot.getPhase() == TransactionSnapshot.Phase.EVALUATED && !hasUncheckedKeys;
+        StepEvaluator evaluator = snapshot.takeEvaluator();
+        boolean hasDeferredChecks =
+                evaluator != null && evaluator.getLiveTransaction().hasDeferrableKeys();
         CommitReport report = steps.removeValidatedResults(
-                new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(snapshot.takeEvaluator()));
-        if (hasSucceededAtSnapshot && report.errorTimestamp() != 0) {
+                new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(evaluator));
+        boolean failsDeferredCheck = hasDeferredChecks
+                && report.error() instanceof SqlError error
+                && error.state() == SqlState.FOREIGN_KEY_VIOLATION;
+        if (hasSucceededAtSnapshot && report.errorTimestamp() != 0 && !failsDeferredCheck) {
             // Only a concurrent write can have caused the error, and no savepoint is left to handle it.
             report.results().forEach(result -> result.rows().close());
             throw ReceivedResult.CONFLICT.toException();

@@ -42,6 +42,9 @@ final class SelectionFinder {
         SelectionFinder finder = new SelectionFinder(liveTransaction.getCatalog());
         List<@Nullable Selection> selections = new ArrayList<>();
         for (LiveStatement statement : liveTransaction.getStatements()) {
+            if (statement.getReferenceRules() != null) {
+                return null;
+            }
             Selection selection = statement.readsTables() ? finder.findSelection(statement) : null;
             if (selection == null ? statement.readsTables() : finder.copyTableIds.contains(selection.tableId())) {
                 return null;

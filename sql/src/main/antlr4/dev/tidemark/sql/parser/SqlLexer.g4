@@ -43,6 +43,7 @@ UNION: 'union'; UNIQUE: 'unique'; UNKNOWN: 'unknown'; UNLISTEN: 'unlisten'; UNLO
 UPDATE: 'update'; USER: 'user'; USING: 'using'; VACUUM: 'vacuum'; VALUE: 'value'; VALUES: 'values';
 VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN: 'when'; WHERE: 'where';
 WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
+ACTION: 'action'; INITIALLY: 'initially'; MATCH: 'match'; SIMPLE: 'simple'; VALID: 'valid'; VALIDATE: 'validate';
 
 OPEN: '('; CLOSE_PARENTHESIS: ')'; OPEN_BRACKET: '['; CLOSE_BRACKET: ']';
 COMMA: ','; DOT: '.'; SEMICOLON: ';'; DOUBLE_COLON: '::';

@@ -15,6 +15,7 @@ dataStatement
         WITH? ('(' option (',' option)* ')' | legacyCopyOption*)                      # copy
     | TRUNCATE TABLE? ONLY? qualifiedName (',' qualifiedName)* ((CONTINUE | RESTART) IDENTITY)?
         (CASCADE | RESTRICT)?                                                         # truncate
+    | SET CONSTRAINTS (ALL | qualifiedName (',' qualifiedName)*) (DEFERRED | IMMEDIATE)  # setConstraints
     | SUBSCRIBE TO? (qualifiedName | subquery) (WITH '(' option (',' option)* ')')?
         (AS OF asOf=operand)? (UP TO upTo=operand)?                                   # subscribe
     | DECLARE identifier BINARY? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)? FOR query  # declare
@@ -67,6 +68,7 @@ columnConstraint
         | DEFAULT operand
         | PRIMARY KEY
         | UNIQUE
+        | reference
         | CHECK '(' expression ')'
         | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')?
         )
@@ -74,12 +76,17 @@ columnConstraint
 sequenceOption: (START WITH? | INCREMENT BY? | CACHE) signedInteger | NO (MINVALUE | MAXVALUE | CYCLE);
 signedInteger: '-'? INTEGER;
 tableConstraint
-    : (CONSTRAINT name=identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')' | NOT NULL column=identifier)
+    : (CONSTRAINT name=identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')' | NOT NULL column=identifier
+        | FOREIGN KEY nameList reference (NOT VALID)?)
     ;
+reference: REFERENCES qualifiedName nameList? (MATCH (SIMPLE | FULL))? referentialAction* deferral*;
+referentialAction: ON event=(DELETE | UPDATE) (NO ACTION | RESTRICT | CASCADE | SET (NULL | DEFAULT) nameList?);
+deferral: NOT? DEFERRABLE | INITIALLY (DEFERRED | IMMEDIATE);
 alteration
     : ADD tableConstraint                                                             # addConstraint
     | ADD COLUMN? ifNotExists? columnDefinition                                       # addColumn
     | DROP CONSTRAINT ifExists? identifier (CASCADE | RESTRICT)?                      # dropConstraint
+    | VALIDATE CONSTRAINT identifier                                                  # validateConstraint
     | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)?                         # dropColumn
     | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (USING expression)?          # setType
     | ALTER COLUMN? identifier RESTART (WITH? signedInteger)?                         # restartIdentity
@@ -100,7 +107,6 @@ sessionCommand
     | RELEASE SAVEPOINT? identifier                                                   # release
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
     | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
-    | SET CONSTRAINTS ALL (DEFERRED | IMMEDIATE)                                      # setConstraints
     | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW) qualifiedName IS (STRING | NULL)  # comment
     | RESET settingName                                                               # reset
     | SHOW settingName                                                                # show
@@ -242,5 +248,6 @@ unreservedKeyword
     | SESSION | SET | SHARE | SHOW | SKIP_ | START | STDIN | STDOUT | SUBSCRIBE | SUPERUSER | SYSTEM | TIME
     | TIMESTAMP | TRANSACTION | TRUNCATE | TYPE | UNCOMMITTED | UNKNOWN | UNLISTEN | UNLOGGED | UP | UPDATE | VACUUM
     | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
+    | ACTION | INITIALLY | MATCH | SIMPLE | VALID | VALIDATE
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL
     ;

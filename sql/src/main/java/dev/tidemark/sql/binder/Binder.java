@@ -19,6 +19,7 @@ import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -109,11 +110,18 @@ public final class Binder {
                         .bindUpdate(update.assignments()));
     }
 
-    public BoundWrite bindTruncate(QualifiedName name) {
-        if (RelationNames.findView(context.getCatalog(), name) != null) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
-        }
-        return bindDelete(new DataStatement.Delete(DataStatement.Target.of(name), List.of(), null));
+    /** Returns one DELETE for each table that {@code truncate} empties. */
+    public List<StatementPlan.Write> planTruncate(DataStatement.Truncate truncate) {
+        List<TableDefinition> tables =
+                Truncations.listTables(context.getCatalog(), truncate.tables(), truncate.cascade());
+        List<Integer> tableIds = tables.stream().map(TableDefinition::id).toList();
+        return tables.stream()
+                .map(table -> DataStatement.Target.of(new QualifiedName(null, table.name(), 0)))
+                .map(target -> bindDelete(new DataStatement.Delete(target, List.of(), null))
+                        .createPlan(context.getPlanning()))
+                .map(write ->
+                        new StatementPlan.Write(write.source(), write.tableId(), List.of(), List.of(), tableIds, null))
+                .toList();
     }
 
     public BoundWrite bindDelete(DataStatement.Delete delete) {

@@ -20,7 +20,7 @@ public final class Guards {
     }
 
     /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}. */
-    static Expression checkConstraints(
+    public static Expression checkConstraints(
             TableDefinition table, List<? extends Expression> row, IntStream positions, Expression value) {
         List<Expression> violations = new ArrayList<>();
         List<Expression> errors = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.core.codec.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -102,6 +103,13 @@ public record Catalog(
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with id " + tableId + " does not exist");
         }
         return table;
+    }
+
+    /** Returns the tables that have a foreign key to the table {@code parentTableId}, which may be among them. */
+    public List<TableDefinition> listChildTables(int parentTableId) {
+        return tables.values().stream()
+                .filter(table -> table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentTableId))
+                .toList();
     }
 
     public ViewFragment getFragment(int fragmentId) {

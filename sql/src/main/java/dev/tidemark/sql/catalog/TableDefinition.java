@@ -30,7 +30,37 @@ public record TableDefinition(
         List<Index> indexes,
         List<UniqueConstraint> uniqueConstraints,
         List<CheckConstraint> checks,
-        List<LocalAccumulation> accumulations) {
+        List<LocalAccumulation> accumulations,
+        @Since(ClusterVersion.V0_5) List<ForeignKey> foreignKeys) {
+    public TableDefinition {
+        foreignKeys = Objects.requireNonNullElse(foreignKeys, List.of());
+    }
+
+    /** Creates a table without foreign keys. */
+    public TableDefinition(
+            int id,
+            String name,
+            TableKind kind,
+            List<ColumnDefinition> columns,
+            List<Integer> primaryKey,
+            String primaryKeyName,
+            List<Index> indexes,
+            List<UniqueConstraint> uniqueConstraints,
+            List<CheckConstraint> checks,
+            List<LocalAccumulation> accumulations) {
+        this(
+                id,
+                name,
+                kind,
+                columns,
+                primaryKey,
+                primaryKeyName,
+                indexes,
+                uniqueConstraints,
+                checks,
+                accumulations,
+                List.of());
+    }
     /**
      * An ordered index that each replica derives from its own rows.
      *
@@ -209,6 +239,10 @@ public record TableDefinition(
         return createCopy(builder -> builder.checks = List.copyOf(newChecks));
     }
 
+    public TableDefinition withForeignKeys(List<ForeignKey> keys) {
+        return createCopy(builder -> builder.foreignKeys = List.copyOf(keys));
+    }
+
     public TableDefinition withAccumulations(List<LocalAccumulation> newAccumulations) {
         return createCopy(builder -> builder.accumulations = List.copyOf(newAccumulations));
     }
@@ -226,7 +260,8 @@ public record TableDefinition(
                 builder.indexes,
                 builder.uniqueConstraints,
                 builder.checks,
-                builder.accumulations);
+                builder.accumulations,
+                builder.foreignKeys);
     }
 
     /** The components that a copy may change. */
@@ -238,5 +273,6 @@ public record TableDefinition(
         private List<UniqueConstraint> uniqueConstraints = uniqueConstraints();
         private List<CheckConstraint> checks = checks();
         private List<LocalAccumulation> accumulations = accumulations();
+        private List<ForeignKey> foreignKeys = foreignKeys();
     }
 }

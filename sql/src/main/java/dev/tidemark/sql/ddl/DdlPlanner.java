@@ -19,6 +19,7 @@ import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +80,7 @@ public final class DdlPlanner {
             case Definition.CreateIndex create -> planCreateIndex(create);
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
-                new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.tables())), Map.of(), false);
+                new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())), Map.of(), false);
             case Definition.Administration statement ->
                 new DdlPlan(
                         List.of(createStep(
@@ -117,7 +118,10 @@ public final class DdlPlanner {
         Definition.Key primaryKey = primaryKeyIndex < 0 ? null : (Definition.Key) constraints.remove(primaryKeyIndex);
         TableEditor table = TableEditor.createTable(
                 editor, new Binder(context), create.name().name(), create.columns(), primaryKey);
+        // A foreign key may reference a unique constraint of its own table, and has no rows to validate.
+        constraints.sort(Comparator.comparing(Definition.Reference.class::isInstance));
         constraints.forEach(table::addConstraint);
+        table.getTable().foreignKeys().forEach(key -> table.validateConstraint(key.name()));
         table.nameNotNullConstraints();
     }
 
@@ -185,15 +189,12 @@ public final class DdlPlanner {
                 .createPlan(context.getPlanning());
     }
 
-    private DdlStep.Result truncateAndRestart(Catalog catalog, List<QualifiedName> names) {
+    private DdlStep.Result truncateAndRestart(Catalog catalog, DataStatement.Truncate truncate) {
         CatalogEditor editor = new CatalogEditor(catalog);
         BindContext context = createContext(catalog);
         Binder binder = new Binder(context);
-        List<StatementPlan.Write> writes = new ArrayList<>();
-        for (QualifiedName name : names) {
-            writes.add(binder.bindTruncate(name).createPlan(context.getPlanning()));
-            new TableEditor(editor, binder, RelationNames.getTable(catalog, name)).restartIdentities();
-        }
+        List<StatementPlan.Write> writes = binder.planTruncate(truncate);
+        writes.forEach(write -> new TableEditor(editor, binder, catalog.getTable(write.tableId())).restartIdentities());
         return editor.buildResult(writes);
     }
 
@@ -279,7 +280,6 @@ public final class DdlPlanner {
         if (unique != null) {
             PendingTables.checkPresent(catalog, unique.keyTableId());
         }
-        var write = table.getValidation().planWrite(table.getTable());
-        return editor.buildResult(write == null ? List.of() : List.of(write));
+        return editor.buildResult(table.getValidation().planWrites(table.getTable(), catalog));
     }
 }

@@ -50,6 +50,7 @@ final class ObjectDropper {
         }
         namesById.keySet().forEach(this::removeRelation);
         namesById.forEach((id, name) -> dropDependents(id, drop.kind() + " " + name, drop.cascade()));
+        ForeignKeyEditor.reconcileKeys(catalog, drop.cascade());
     }
 
     private void dropIndex(int ownerId, String name) {

@@ -4,25 +4,32 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the write that checks the existing rows of a table against its new constraints, and stores the keys of a new unique one. */
+/** Plans the writes that check the existing rows of a table against its new constraints, and store the keys of a new unique one. */
 final class RowValidation {
     private final TableDefinition original;
     private final List<Expression> violations = new ArrayList<>();
     private final List<Expression> errors = new ArrayList<>();
     private final List<TableDefinition.UniqueConstraint> uniqueConstraints = new ArrayList<>();
+    private final List<ForeignKey> foreignKeys = new ArrayList<>();
 
     RowValidation(TableDefinition original) {
         this.original = original;
@@ -46,20 +53,62 @@ final class RowValidation {
         return uniqueConstraints.isEmpty() ? null : uniqueConstraints.getFirst();
     }
 
-    /** Returns null if there is nothing to check. The write reads only the original columns, because workers do not know the new ones yet. */
-    StatementPlan.@Nullable Write planWrite(TableDefinition changed) {
+    void addForeignKey(ForeignKey key) {
+        foreignKeys.add(key);
+    }
+
+    /** {@code catalog} is the one before the change. */
+    List<StatementPlan.Write> planWrites(TableDefinition changed, Catalog catalog) {
+        return Stream.concat(
+                        Stream.ofNullable(planWrite(changed)),
+                        foreignKeys.stream()
+                                .map(key -> planParentCheck(key, changed, catalog.getTable(key.parentTableId()))))
+                .toList();
+    }
+
+    private StatementPlan.Write planParentCheck(ForeignKey key, TableDefinition changed, TableDefinition parent) {
+        PlanningContext planning = new PlanningContext();
+        Projection references = selectColumns(planning, original, changed, key.columns());
+        Projection parents =
+                selectColumns(planning, parent, parent.id() == changed.id() ? changed : parent, key.parentColumns());
+        Relation orphans = new Relation.Join(
+                Plan.JoinKind.ANTI,
+                Relations.createFilter(
+                        references.relation(), Relations.mapAll(references.columns(), Predicates::createIsNotNull)),
+                parents.relation(),
+                EquiCondition.equateAll(references.columns(), parents.columns(), false));
+        Expression error = new Expression.Raise(key.createMissingParentError(changed), null, SqlType.RECORD);
+        Expression noRow = new Constant(null, SqlType.RECORD);
+        return new BoundWrite(original.id(), orphans, List.of(noRow, noRow, error), null, List.of())
+                .createPlan(planning);
+    }
+
+    private static Projection selectColumns(
+            PlanningContext planning, TableDefinition stored, TableDefinition changed, List<Integer> positions) {
+        Relation.Scan scan = planning.createScan(stored);
+        return planning.materialize(
+                scan, positions.stream().map(listValues(scan, changed)::get).toList());
+    }
+
+    /** Returns a row of {@code changed}. {@code scan} reads only the original columns, because workers do not know the new ones yet. */
+    private static List<Expression> listValues(Relation.Scan scan, TableDefinition changed) {
+        return Relations.concat(
+                scan.columns(),
+                changed.columns().stream()
+                        .skip(scan.columns().size())
+                        .map(column -> new Constant(column.missingValue(), column.type()))
+                        .toList());
+    }
+
+    /** Returns null if there is nothing to check. */
+    private StatementPlan.@Nullable Write planWrite(TableDefinition changed) {
         TableDefinition.UniqueConstraint unique = findUniqueConstraint(changed);
         if (unique == null && violations.isEmpty()) {
             return null;
         }
         PlanningContext planning = new PlanningContext();
         Relation.Scan scan = planning.createScan(original);
-        List<Expression> row = Relations.concat(
-                scan.columns(),
-                changed.columns().stream()
-                        .skip(scan.columns().size())
-                        .map(column -> new Constant(column.missingValue(), column.type()))
-                        .toList());
+        List<Expression> row = listValues(scan, changed);
         List<Expression> key = unique == null
                 ? List.of()
                 : unique.columns().stream().map(row::get).toList();

@@ -11,6 +11,7 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -98,6 +99,7 @@ final class TableEditor {
                 .forEachOrdered(alteration -> applyAlteration(alteration, context));
         ColumnChanges.checkDefaultsStayUsable(original, table);
         nameNotNullConstraints();
+        ForeignKeyEditor.reconcileKeys(catalog, alterations.stream().anyMatch(Definition.Alteration::cascade));
     }
 
     private static int getPhase(Definition.Alteration alteration) {
@@ -107,6 +109,7 @@ final class TableEditor {
             case Definition.SetNotNull set when !set.notNull() -> 0;
             case Definition.SetType _ -> 1;
             case Definition.AddColumn _ -> 2;
+            case Definition.Reference _, Definition.ValidateConstraint _ -> 4;
             default -> 3;
         };
     }
@@ -116,6 +119,7 @@ final class TableEditor {
             case Definition.Constraint constraint -> addConstraint(constraint);
             case Definition.AddColumn add -> addColumn(add, context);
             case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists(), drop.cascade());
+            case Definition.ValidateConstraint validate -> validateConstraint(validate.name());
             case Definition.DropColumn drop -> dropColumn(drop);
             case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
             case Definition.RestartIdentity restart ->
@@ -134,6 +138,7 @@ final class TableEditor {
     void addConstraint(Definition.Constraint constraint) {
         switch (constraint) {
             case Definition.Check check -> addCheck(check);
+            case Definition.Reference reference -> addForeignKey(reference);
             case Definition.NotNull notNull -> addNotNull(notNull);
             case Definition.Key key
             when key.primary() -> {
@@ -440,12 +445,44 @@ final class TableEditor {
                         .withConstraintName(name));
     }
 
+    private void addForeignKey(Definition.Reference reference) {
+        String name = reference.name() != null
+                ? checkConstraintName(reference.name())
+                : CatalogEditor.generateName(table.name(), reference.columnNames(), "fkey", this::hasConstraint);
+        ForeignKey key = ForeignKeyEditor.defineKey(catalog, table, reference, name);
+        updateTable(table.withForeignKeys(Relations.concat(table.foreignKeys(), List.of(key))));
+        if (key.validated()) {
+            validation.addForeignKey(key);
+        }
+    }
+
+    /** Only a foreign key can be NOT VALID. */
+    void validateConstraint(String name) {
+        if (!hasConstraint(name)) {
+            reportMissingConstraint(name, false);
+        }
+        List<ForeignKey> keys = new ArrayList<>(table.foreignKeys());
+        int index = Iterables.indexOf(keys, key -> key.name().equals(name) && !key.validated());
+        if (index >= 0) {
+            validation.addForeignKey(keys.set(index, keys.get(index).withValidation()));
+            updateTable(table.withForeignKeys(keys));
+        }
+    }
+
+    private void reportMissingConstraint(String name, boolean ifExists) {
+        catalog.reportConflict(
+                ifExists,
+                SqlState.UNDEFINED_OBJECT,
+                "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+    }
+
     private void dropConstraint(String name, boolean ifExists, boolean cascade) {
         if (!hasConstraint(name)) {
-            catalog.reportConflict(
-                    ifExists,
-                    SqlState.UNDEFINED_OBJECT,
-                    "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+            reportMissingConstraint(name, ifExists);
+        } else if (table.foreignKeys().stream().anyMatch(key -> key.name().equals(name))) {
+            updateTable(table.withForeignKeys(table.foreignKeys().stream()
+                    .filter(key -> !key.name().equals(name))
+                    .toList()));
         } else if (findNotNullColumn(name) >= 0) {
             setNotNull(findNotNullColumn(name), false);
         } else if (isPrimaryKeyName(name)) {
@@ -522,6 +559,7 @@ final class TableEditor {
     private boolean hasConstraint(String name) {
         return isKeyConstraintName(name)
                 || findNotNullColumn(name) >= 0
+                || table.foreignKeys().stream().anyMatch(key -> key.name().equals(name))
                 || table.checks().stream().anyMatch(check -> check.name().equals(name));
     }
 
@@ -537,14 +575,18 @@ final class TableEditor {
         return ObjectIds.hasDeclaredPrimaryKey(table) && table.primaryKeyName().equals(name);
     }
 
+    private static int countConstraints(TableDefinition table) {
+        return table.indexes().size()
+                + table.checks().size()
+                + table.foreignKeys().size();
+    }
+
     private void updateTable(TableDefinition changed) {
-        if (changed.indexes().size() + changed.checks().size()
-                > Math.max(
-                        Limits.MAX_TABLE_CONSTRAINT_COUNT,
-                        table.indexes().size() + table.checks().size())) {
+        if (countConstraints(changed) > Math.max(Limits.MAX_TABLE_CONSTRAINT_COUNT, countConstraints(table))) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "tables can have at most " + Limits.MAX_TABLE_CONSTRAINT_COUNT + " indexes and check constraints");
+                    "tables can have at most " + Limits.MAX_TABLE_CONSTRAINT_COUNT
+                            + " indexes, foreign keys and check constraints");
         }
         table = changed;
         catalog.putTable(changed);

@@ -20,7 +20,6 @@ import dev.tidemark.sql.parser.SqlParser.UpdateContext;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ParsedStatement;
-import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
@@ -41,7 +40,7 @@ final class DataStatementBuilder {
     ParsedStatement buildStatement(DataStatementContext context) {
         if (context instanceof TruncateContext truncate && truncate.RESTART() != null) {
             return new DefinitionBuilder()
-                    .describeStatement(context, new Definition.TruncateAndRestart(getTableNames(truncate)));
+                    .describeStatement(context, new Definition.TruncateAndRestart(buildTruncate(truncate)));
         }
         return classifyStatement(
                 context,
@@ -50,7 +49,13 @@ final class DataStatementBuilder {
                     case ExplainContext explain -> buildExplain(explain);
                     case SqlParser.DeclareContext declare -> buildDeclare(declare);
                     case CopyContext copy -> buildCopy(copy);
-                    case TruncateContext truncate -> new DataStatement.Truncate(getTableNames(truncate));
+                    case TruncateContext truncate -> buildTruncate(truncate);
+                    case SqlParser.SetConstraintsContext set ->
+                        new DataStatement.SetConstraints(
+                                set.qualifiedName().stream()
+                                        .map(Tokens::getQualifiedName)
+                                        .toList(),
+                                set.DEFERRED() != null);
                     default -> buildSubscribe((SubscribeContext) context);
                 });
     }
@@ -63,8 +68,9 @@ final class DataStatementBuilder {
                 Tokens.getName(context.identifier()), context.WITH() != null, queries.buildQuery(context.query()));
     }
 
-    private static List<QualifiedName> getTableNames(TruncateContext context) {
-        return context.qualifiedName().stream().map(Tokens::getQualifiedName).toList();
+    private static DataStatement.Truncate buildTruncate(TruncateContext context) {
+        return new DataStatement.Truncate(
+                context.qualifiedName().stream().map(Tokens::getQualifiedName).toList(), context.CASCADE() != null);
     }
 
     ParsedStatement buildStatement(PlannableContext context) {
@@ -79,6 +85,7 @@ final class DataStatementBuilder {
             case DataStatement.Delete _ -> "DELETE";
             case DataStatement.Truncate _ -> "TRUNCATE TABLE";
             case DataStatement.Declare _ -> "DECLARE CURSOR";
+            case DataStatement.SetConstraints _ -> "SET CONSTRAINTS";
             default -> context.getStart().getText().toUpperCase(Locale.ROOT);
         };
         return new ParsedStatement(
@@ -98,7 +105,7 @@ final class DataStatementBuilder {
                 insert.onConflict() != null || queries.readsRelation()
                         ? StatementKind.READ_DEPENDENT_WRITE
                         : StatementKind.BLIND_WRITE;
-            case DataStatement.CopyIn _ -> StatementKind.BLIND_WRITE;
+            case DataStatement.CopyIn _, DataStatement.SetConstraints _ -> StatementKind.BLIND_WRITE;
             case DataStatement.Explain explain ->
                 explain.analyze() ? getKind(explain.statement()) : StatementKind.QUERY;
             case DataStatement.Subscribe _ -> StatementKind.SUBSCRIBE;

@@ -174,6 +174,9 @@ final class DefinitionBuilder {
             } else if (constraint.CHECK() != null) {
                 constraints.add(
                         new Definition.Check(constraintName, expressions.buildExpression(constraint.expression())));
+            } else if (constraint.reference() != null) {
+                constraints.add(
+                        ReferenceBuilder.buildReference(constraintName, List.of(name), constraint.reference(), true));
             } else if (constraint.PRIMARY() != null || constraint.UNIQUE() != null) {
                 constraints.add(new Definition.Key(constraintName, constraint.PRIMARY() != null, List.of(name)));
             } else if (defaultValue != null || identity != null) {
@@ -227,6 +230,10 @@ final class DefinitionBuilder {
         String name = Tokens.findName(context.name);
         if (context.column != null) {
             return new Definition.NotNull(name, Tokens.getName(context.column));
+        }
+        if (context.reference() != null) {
+            return ReferenceBuilder.buildReference(
+                    name, Tokens.getNames(context.nameList()), context.reference(), context.VALID() == null);
         }
         return context.CHECK() != null
                 ? new Definition.Check(name, expressions.buildExpression(context.expression()))
@@ -296,6 +303,8 @@ final class DefinitionBuilder {
             case DropConstraintContext drop ->
                 new Definition.DropConstraint(
                         Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
+            case SqlParser.ValidateConstraintContext validate ->
+                new Definition.ValidateConstraint(Tokens.getName(validate.identifier()));
             case SqlParser.DropColumnContext drop ->
                 new Definition.DropColumn(
                         Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);

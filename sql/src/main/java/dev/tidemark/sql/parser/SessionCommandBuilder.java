@@ -60,7 +60,6 @@ final class SessionCommandBuilder {
             default ->
                 switch (context) {
                     case RefreshContext _ -> "REFRESH MATERIALIZED VIEW";
-                    case SqlParser.SetConstraintsContext _ -> "SET CONSTRAINTS";
                     default -> context.getStart().getText().toUpperCase(Locale.ROOT);
                 };
         };

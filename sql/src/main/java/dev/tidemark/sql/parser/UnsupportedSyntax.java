@@ -19,7 +19,7 @@ final class UnsupportedSyntax {
             "(?:CALL|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
                     + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
                     + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
-                    + "|SET (?:LOCAL |SESSION )?(?:CONSTRAINTS|ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT|XML OPTION|NAMES)"
+                    + "|SET (?:LOCAL |SESSION )?(?:ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT|XML OPTION|NAMES)"
                     + "|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW|TABLE ALL|(?:USER|ROLE) (?:ALL|CURRENT_USER|CURRENT_ROLE|SESSION_USER))"
                     + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:UNLOGGED )?(?:ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONSTRAINT TRIGGER|CONVERSION"
                     + "|DATABASE|DEFAULT \\w+|DOMAIN|EVENT TRIGGER|EXTENSION|FUNCTION|GROUP|LANGUAGE|LARGE OBJECT|OPERATOR|OWNED|POLICY|PROCEDURE"
@@ -31,7 +31,7 @@ final class UnsupportedSyntax {
 ACCESS ASYMMETRIC ATTACH BYPASSRLS CLUSTER COLLATION COMPRESSION CONNECTION CREATEDB CREATEROLE CURRENT DETACH DISABLE \
 ENABLE ENFORCED EXPRESSION FORCE FREEZE INHERIT LOGGED MERGE NATIONAL NFC NFD NFKC NFKD NOBYPASSRLS NOCREATEDB \
 NOCREATEROLE NOINHERIT NOLOGIN NOREPLICATION NOSUPERUSER OIDS OWNER REPLICA REPLICATION SCHEMA SETOF STATISTICS STORAGE SYSID \
-TABLESPACE VALID VALIDATE""".split(" "));
+TABLESPACE VALID""".split(" "));
 
     /** The functions that have a syntax of their own between their parentheses. */
     private static final Pattern SPECIAL_FUNCTION = Pattern.compile(
@@ -50,9 +50,10 @@ TABLESPACE VALID VALIDATE""".split(" "));
                     "a data-modifying statement in WITH"),
             new Feature("GROUPING @?SETS", "GROUPING SETS"),
             new Feature("@TABLESAMPLE", "TABLESAMPLE"),
-            new Feature("@FOREIGN|@REFERENCES", "a foreign key constraint"),
             new Feature("EXCLUDE @|@EXCLUDE", "an exclusion constraint"),
-            new Feature("@(NOT )?DEFERRABLE|NOT @DEFERRABLE|@INITIALLY", "a deferrable constraint"),
+            new Feature(
+                    "@(NOT )?DEFERRABLE|NOT @DEFERRABLE|@INITIALLY",
+                    "a deferrable constraint other than a foreign key"),
             new Feature("@?NOT @?(VALID|ENFORCED)", "a constraint that is not validated or not enforced"),
             new Feature("@NULLS (NOT )?DISTINCT", "NULLS [NOT] DISTINCT"),
             new Feature("ALWAYS AS @\\(", "a generated column"),

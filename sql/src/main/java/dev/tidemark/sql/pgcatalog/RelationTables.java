@@ -3,11 +3,14 @@ package dev.tidemark.sql.pgcatalog;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SystemObject;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.function.ObjectIds;
@@ -16,6 +19,7 @@ import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,13 +40,17 @@ final class RelationTables {
         return List.of(
                 defineTable(
                         "pg_class",
-                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool",
+                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool",
                         """
                         relowner oid=10, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1,
-                        reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f,
+                        reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhassubclass bool=f,
                         relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relreplident "char"=d, relispartition bool=f,
                         relacl _text, reloptions _text, relpartbound text""",
-                        catalog -> listAll.apply(catalog).map(RelationTables::describeRelation)),
+                        catalog -> {
+                            Set<Long> linkedOids = ForeignKeyColumns.collectTableOids(catalog);
+                            return listAll.apply(catalog)
+                                    .map(relation -> describeRelation(relation, linkedOids.contains(relation.oid())));
+                        }),
                 defineTable(
                         "pg_attribute",
                         "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, attnotnull bool, atthasdef bool, attidentity \"char\"",
@@ -67,11 +75,11 @@ final class RelationTables {
                                         relation.indexes().stream().map(index -> describeIndex(relation, index)))),
                 defineTable(
                         "pg_constraint",
-                        "oid oid, conname name, contype \"char\", conrelid oid, conindid oid, conkey _int2, conbin text",
+                        "oid oid, conname name, contype \"char\", conrelid oid, conindid oid, conkey _int2, conbin text, "
+                                + ForeignKeyColumns.DECLARATIONS,
                         """
-                        connamespace oid=2200, condeferrable bool=f, condeferred bool=f, conenforced bool=t, convalidated bool=t, contypid oid=0, conparentid oid=0,
-                        confrelid oid=0, confupdtype "char"=, confdeltype "char"=, confmatchtype "char"=, conislocal bool=t, coninhcount int2=0,
-                        connoinherit bool=f, conperiod bool=f, confkey _int2""",
+                        connamespace oid=2200, conenforced bool=t, contypid oid=0, conparentid oid=0, conislocal bool=t, coninhcount int2=0,
+                        connoinherit bool=f, conperiod bool=f, confdelsetcols _int2""",
                         catalog -> listConstraints(catalog).stream().map(Constraint::describeConstraint)),
                 defineTable(
                         PgCatalog.DEFINITIONS_TABLE,
@@ -88,14 +96,19 @@ final class RelationTables {
             long indexOid,
             @Nullable Row key,
             @Nullable String predicateText,
-            String definition) {
+            String definition,
+            @Nullable Object[] foreignKeyValues) {
         @Nullable
         Object[] describeConstraint() {
-            return listValues(oid, name, kind, relationOid, indexOid, key, predicateText);
+            return ObjectArrays.concat(
+                    listValues(oid, name, kind, relationOid, indexOid, key, predicateText),
+                    foreignKeyValues,
+                    Object.class);
         }
     }
 
-    private static @Nullable Object[] describeRelation(CatalogRelation relation) {
+    /** PostgreSQL enforces foreign keys with triggers, and psql looks for them only in a table that {@code hasTriggers}. */
+    private static @Nullable Object[] describeRelation(CatalogRelation relation, boolean hasTriggers) {
         long accessMethod = switch (relation.kind()) {
             case "v", "S" -> 0;
             case "i" -> ServerTables.INDEX_ACCESS_METHOD;
@@ -109,7 +122,8 @@ final class RelationTables {
                 accessMethod,
                 relation.columns().size(),
                 relation.checks().size(),
-                !relation.indexes().isEmpty());
+                !relation.indexes().isEmpty(),
+                hasTriggers);
     }
 
     private static Stream<@Nullable Object[]> describeColumns(
@@ -181,7 +195,8 @@ final class RelationTables {
                             index.oid(),
                             relation.getAttributeNumbers(index.columns()),
                             null,
-                            (index.isPrimary() ? "PRIMARY KEY " : "UNIQUE ") + index.formatColumns()));
+                            (index.isPrimary() ? "PRIMARY KEY " : "UNIQUE ") + index.formatColumns(),
+                            ForeignKeyColumns.listDefaults()));
                 }
             }
             for (CatalogRelation.Check check : relation.checks()) {
@@ -193,7 +208,25 @@ final class RelationTables {
                         0,
                         check.columns().isEmpty() ? null : relation.getAttributeNumbers(check.columns()),
                         check.predicateText(),
-                        "CHECK (" + check.predicateText() + ")"));
+                        "CHECK (" + check.predicateText() + ")",
+                        ForeignKeyColumns.listDefaults()));
+            }
+            if (catalog.tables().get((int) relation.oid()) instanceof TableDefinition table
+                    && relation.kind().equals("r")) {
+                for (ForeignKey key : table.foreignKeys()) {
+                    ForeignKeyColumns columns =
+                            new ForeignKeyColumns(key, table, catalog.getTable(key.parentTableId()));
+                    constraints.add(new Constraint(
+                            FIRST_CONSTRAINT_OID + constraints.size(),
+                            key.name(),
+                            "f",
+                            relation.oid(),
+                            columns.getIndexOid(),
+                            columns.getAttributeNumbers(),
+                            null,
+                            columns.formatDefinition(),
+                            columns.listValues()));
+                }
             }
         }
         return constraints;

@@ -1,8 +1,12 @@
 package dev.tidemark.sql.plan;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The plan of a statement that reads or writes rows. */
 public sealed interface StatementPlan {
@@ -22,18 +26,35 @@ public sealed interface StatementPlan {
      * Changes the table {@code tableId}. Each row of {@code source} counts once toward the row count and has three nullable
      * record columns: the complete old row, the complete new row and the RETURNING row. An old row appears at most once.
      *
-     * <p>The plan applies defaults and raises NOT NULL and CHECK violations. The commit path enforces primary keys and
-     * unique constraints.
+     * <p>The plan applies defaults and raises NOT NULL and CHECK violations. The commit path enforces primary keys,
+     * unique constraints and foreign keys.
      *
      * @param returningTypes the column types of the RETURNING row; empty without that clause
      * @param order the order of the RETURNING rows, by further columns of theirs that the client does not receive. If it is
      *     empty, they have the order in which {@code source} yields them.
+     * @param truncatedTableIds the tables that its TRUNCATE empties, whose foreign keys need no enforcement
+     * @param timing present for SET CONSTRAINTS, which writes no rows
      */
     @Tag(0xCC7B3C27)
-    record Write(Plan source, int tableId, List<SqlType> returningTypes, List<SortKey> order) implements StatementPlan {
+    record Write(
+            Plan source,
+            int tableId,
+            List<SqlType> returningTypes,
+            List<SortKey> order,
+            @Since(ClusterVersion.V0_5) List<Integer> truncatedTableIds,
+            @Since(ClusterVersion.V0_5) @Nullable ConstraintTiming timing)
+            implements StatementPlan {
         public static final int OLD_ROW = 0;
         public static final int NEW_ROW = 1;
         public static final int RETURNING_ROW = 2;
+
+        public Write {
+            truncatedTableIds = Objects.requireNonNullElse(truncatedTableIds, List.of());
+        }
+
+        public Write(Plan source, int tableId, List<SqlType> returningTypes, List<SortKey> order) {
+            this(source, tableId, returningTypes, order, List.of(), null);
+        }
 
         public Write(Plan source, int tableId, List<SqlType> returningTypes) {
             this(source, tableId, returningTypes, List.of());

@@ -1,14 +1,17 @@
 package dev.tidemark.sql.statement;
 
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.explain.PlanPrinter;
@@ -21,14 +24,17 @@ import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.optimizer.Statistics;
 import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.ConstraintTiming;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -107,11 +113,8 @@ final class DataStatementPlanner {
             case DataStatement.Insert insert -> planInsert(insert);
             case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
             case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
-            case DataStatement.Truncate truncate ->
-                new Action.Truncate(truncate.tables().stream()
-                        .map(binder::bindTruncate)
-                        .map(this::planWrite)
-                        .toList());
+            case DataStatement.Truncate truncate -> new Action.Truncate(binder.planTruncate(truncate));
+            case DataStatement.SetConstraints set -> planSetConstraints(set);
             case DataStatement.CopyIn copy -> planCopyIn(copy);
             case DataStatement.CopyOut copy -> {
                 BoundQuery query = bindRead(copy.query());
@@ -159,6 +162,32 @@ final class DataStatementPlanner {
                         usedColumns);
             }
         };
+    }
+
+    private Action planSetConstraints(DataStatement.SetConstraints set) {
+        for (QualifiedName name : set.names()) {
+            List<ForeignKey> keys = context.getCatalog().tables().values().stream()
+                    .flatMap(table -> table.foreignKeys().stream())
+                    .filter(key -> name.canResolveIn(QualifiedName.PUBLIC_SCHEMA)
+                            && key.name().equals(name.name()))
+                    .toList();
+            if (keys.isEmpty()) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_OBJECT, "foreign key constraint \"" + name + "\" does not exist");
+            }
+            if (set.deferred() && !keys.stream().allMatch(ForeignKey::isDeferrable)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
+            }
+        }
+        // It writes no rows, so any table that always exists serves as its target.
+        return new Action.Write(new StatementPlan.Write(
+                new Plan.Values(List.of(), Collections.nCopies(3, SqlType.RECORD)),
+                SystemTables.VIEW_PROGRESS.id(),
+                List.of(),
+                List.of(),
+                List.of(),
+                new ConstraintTiming(
+                        set.names().stream().map(QualifiedName::name).toList(), set.deferred())));
     }
 
     private Action planInsert(DataStatement.Insert insert) {

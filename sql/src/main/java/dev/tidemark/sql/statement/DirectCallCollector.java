@@ -42,7 +42,10 @@ final class DirectCallCollector {
                 delete.using().forEach(this::visitFromItem);
                 visitCommonTables(delete.target().commonTables());
             }
-            case DataStatement.Truncate _, DataStatement.CopyIn _, DataStatement.Subscribe _ -> {}
+            case DataStatement.Truncate _,
+                    DataStatement.SetConstraints _,
+                    DataStatement.CopyIn _,
+                    DataStatement.Subscribe _ -> {}
         }
     }
 

@@ -27,7 +27,10 @@ public sealed interface DataStatement extends StatementNode {
     record Delete(
             Target target, List<FromNode> using, @Nullable ExpressionNode where) implements DataStatement {}
 
-    record Truncate(List<QualifiedName> tables) implements DataStatement {}
+    record Truncate(List<QualifiedName> tables, boolean cascade) implements DataStatement {}
+
+    /** SET CONSTRAINTS, which changes when the later writes of its transaction are checked. Empty {@code names} stand for ALL. */
+    record SetConstraints(List<QualifiedName> names, boolean deferred) implements DataStatement {}
 
     record CopyIn(QualifiedName table, List<String> columnNames, Map<String, List<String>> options)
             implements DataStatement {}

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.syntax;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
 import java.util.Locale;
@@ -49,7 +50,7 @@ public sealed interface Definition extends StatementNode {
     record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations) implements Definition {}
 
     /** TRUNCATE with RESTART IDENTITY, which replaces sequences. */
-    record TruncateAndRestart(List<QualifiedName> tables) implements Definition {}
+    record TruncateAndRestart(DataStatement.Truncate truncate) implements Definition {}
 
     /** A statement that only an administrator may run. */
     sealed interface Administration extends Definition {}
@@ -103,7 +104,12 @@ public sealed interface Definition extends StatementNode {
             @Nullable Identity identity) {}
 
     /** One action of ALTER TABLE. */
-    sealed interface Alteration {}
+    sealed interface Alteration {
+        /** Returns whether it also drops the objects that depend on what it drops. */
+        default boolean cascade() {
+            return false;
+        }
+    }
 
     /** A table constraint; as an alteration it is added. */
     sealed interface Constraint extends Alteration {}
@@ -112,6 +118,20 @@ public sealed interface Definition extends StatementNode {
     record Key(@Nullable String name, boolean primary, List<String> columnNames) implements Constraint {}
 
     record Check(@Nullable String name, ExpressionNode predicate) implements Constraint {}
+
+    /** A foreign key. Empty {@code parentColumnNames} stand for the primary key. */
+    record Reference(
+            @Nullable String name,
+            List<String> columnNames,
+            QualifiedName parent,
+            List<String> parentColumnNames,
+            ForeignKey.ReferentialAction onDelete,
+            ForeignKey.ReferentialAction onUpdate,
+            ForeignKey.Deferral deferral,
+            boolean validated)
+            implements Constraint {}
+
+    record ValidateConstraint(String name) implements Alteration {}
 
     record NotNull(@Nullable String name, String columnName) implements Constraint {}
 

@@ -117,14 +117,16 @@ CREATE VIEW information_schema.columns AS
 CREATE VIEW information_schema.table_constraints AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,
         current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name,
-        CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END AS constraint_type,
-        'NO' AS is_deferrable, 'NO' AS initially_deferred
+        CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END AS constraint_type,
+        CASE WHEN k.condeferrable THEN 'YES' ELSE 'NO' END AS is_deferrable, CASE WHEN k.condeferred THEN 'YES' ELSE 'NO' END AS initially_deferred
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = k.conrelid;
 
 CREATE VIEW information_schema.key_column_usage AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,
         current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, a.attname AS column_name,
-        array_position(k.conkey, a.attnum) AS ordinal_position, NULL::int4 AS position_in_unique_constraint
+        array_position(k.conkey, a.attnum) AS ordinal_position,
+        (SELECT array_position(u.conkey, k.confkey[array_position(k.conkey, a.attnum)]) FROM pg_catalog.pg_constraint u
+            WHERE k.contype = 'f' AND u.conindid = k.conindid AND u.contype <> 'f') AS position_in_unique_constraint
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = k.conrelid
         JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (k.conkey)
     WHERE k.contype <> 'c';
@@ -132,8 +134,19 @@ CREATE VIEW information_schema.key_column_usage AS
 CREATE VIEW information_schema.constraint_column_usage AS
     SELECT current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, a.attname AS column_name,
         current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name
-    FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = k.conrelid
-        JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (k.conkey);
+    FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = CASE k.contype WHEN 'f' THEN k.confrelid ELSE k.conrelid END
+        JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (coalesce(k.confkey, k.conkey));
+
+CREATE FUNCTION information_schema._pg_referential_action("char") RETURN
+    CASE $1 WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL' WHEN 'r' THEN 'RESTRICT' ELSE 'NO ACTION' END;
+
+CREATE VIEW information_schema.referential_constraints AS
+    SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,
+        CASE WHEN u.oid IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
+        CASE WHEN u.oid IS NOT NULL THEN 'public'::name END AS unique_constraint_schema, u.conname AS unique_constraint_name, 'NONE' AS match_option,
+        information_schema._pg_referential_action(k.confupdtype) AS update_rule, information_schema._pg_referential_action(k.confdeltype) AS delete_rule
+    FROM pg_catalog.pg_constraint k LEFT JOIN pg_catalog.pg_constraint u ON u.conindid = k.conindid AND u.contype <> 'f'
+    WHERE k.contype = 'f';
 
 CREATE VIEW information_schema.check_constraints AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name, conbin AS check_clause
@@ -148,16 +161,10 @@ CREATE VIEW information_schema.sequences AS
     FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid JOIN pg_catalog.pg_depend d ON d.objid = s.seqrelid
     WHERE d.deptype <> 'i';
 
--- There are no generated columns, foreign keys or user-defined functions.
+-- There are no generated columns or user-defined functions.
 CREATE VIEW information_schema.column_column_usage AS
     SELECT NULL::name AS table_catalog, NULL::name AS table_schema, NULL::name AS table_name, NULL::name AS column_name,
         NULL::name AS dependent_column
-    WHERE false;
-
-CREATE VIEW information_schema.referential_constraints AS
-    SELECT NULL::name AS constraint_catalog, NULL::name AS constraint_schema, NULL::name AS constraint_name,
-        NULL::name AS unique_constraint_catalog, NULL::name AS unique_constraint_schema, NULL::name AS unique_constraint_name,
-        NULL::text AS match_option, NULL::text AS update_rule, NULL::text AS delete_rule
     WHERE false;
 
 CREATE VIEW information_schema.routines AS

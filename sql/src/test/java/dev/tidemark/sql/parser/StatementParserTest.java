@@ -101,8 +101,8 @@ class StatementParserTest {
             SELECT a[1:2] FROM t                                     | array slice
             SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a)    | WITHIN GROUP
             SELECT 1 FETCH FIRST 1 ROW WITH TIES                     | WITH TIES
-            CREATE TABLE t (a int REFERENCES u)                      | foreign key
-            CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES u)     | foreign key
+            CREATE TABLE t (a int REFERENCES u MATCH FULL)           | MATCH FULL
+            CREATE TABLE t (a int REFERENCES u ON DELETE SET DEFAULT) | foreign key
             CREATE TABLE t (a int UNIQUE DEFERRABLE)                 | deferrable
             CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)        | not enforced
             CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT)         | NULLS

@@ -64,11 +64,15 @@ class RestoreTest {
 
             executeAll(connection, "DROP TABLE manifests");
             createUniqueKeys(connection);
+            executeAll(
+                    connection,
+                    "CREATE TABLE scans (id int PRIMARY KEY, previous_id int REFERENCES scans, barcode_id int REFERENCES barcodes ON DELETE CASCADE)",
+                    "INSERT INTO scans VALUES (1, 2, 1), (2, 1, 1)");
             source.runBackupCommand("create", directory.resolve("barcodes")).getSuccessfulOutput();
 
             executeAll(
                     connection,
-                    "DROP TABLE barcodes",
+                    "DROP TABLE barcodes, scans",
                     "CREATE TABLE payments (amount int)",
                     formatPayment("committed"),
                     BackupTest.END_REQUEST,
@@ -145,6 +149,9 @@ class RestoreTest {
             assertThat(queryText(target, "SELECT user_name FROM tidemark.users ORDER BY 1"))
                     .isEqualTo("auditor, tidemark");
             assertState(target, "INSERT INTO barcodes (id, code_7) VALUES (0, 1)", "23505");
+            assertState(target, "INSERT INTO scans VALUES (3, 4, NULL)", "23503");
+            executeOnCluster(target, "DELETE FROM barcodes WHERE id = 1");
+            assertThat(queryText(target, "SELECT count(*) FROM scans")).isEqualTo("0");
         }
     }
 

@@ -21,6 +21,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "queries.sql, true",
         "index-paths.sql, false",
         "migrations.sql, false",
+        "foreign-keys.sql, false",
         "windows.sql, false",
         "padding.sql, false",
         "padding.sql, true",

@@ -1,0 +1,142 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.reference.ReferenceEnforcer;
+import dev.tidemark.commit.reference.ReferenceRules;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.plan.ConstraintTiming;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the foreign keys of the statements of a {@link LiveTransaction} are checked, and checks them. Not thread-safe. */
+final class ReferenceSchedule {
+    private final List<LiveStatement> statements;
+    private final MemoryContext memory;
+
+    /** The index after the last statement of each transaction. It is empty while statements can still be added. */
+    private final NavigableSet<Integer> endIndexes = new TreeSet<>();
+
+    /** Includes the index of every SET CONSTRAINTS. */
+    private final NavigableSet<Integer> timingIndexes = new TreeSet<>();
+
+    private boolean hasDeferrableKeys;
+
+    ReferenceSchedule(List<LiveStatement> statements, MemoryContext memory) {
+        this.statements = statements;
+        this.memory = memory;
+    }
+
+    /** Notes the statement that was just added. */
+    void registerLastStatement() {
+        LiveStatement statement = statements.getLast();
+        if (findTiming(statement) != null) {
+            timingIndexes.add(statements.size() - 1);
+        }
+        hasDeferrableKeys |= statement.getReferenceRules() instanceof ReferenceRules rules && rules.hasDeferrableKeys();
+    }
+
+    /** Returns whether the end of a transaction may have checks to make. */
+    boolean hasDeferrableKeys() {
+        return hasDeferrableKeys;
+    }
+
+    /** Returns whether such a check reads the changes of the statements. That of a single statement needs only its own keys. */
+    boolean readsOwnChanges() {
+        return hasDeferrableKeys && endIndexes.size() < statements.size();
+    }
+
+    void setTransactionEnds(List<Integer> indexes) {
+        endIndexes.addAll(indexes);
+    }
+
+    /**
+     * Returns the violation that belongs to the result of the statement at {@code index}, if any.
+     *
+     * @param source the tables without the changes of that statement
+     */
+    @Nullable
+    SqlError checkStatement(int index, DataSource source, long timestamp) {
+        LiveStatement statement = statements.get(index);
+        if (statement.findReferences() instanceof ReferenceEnforcer references) {
+            return references.findViolation(source, timestamp, key -> isDeferred(key, index));
+        }
+        return findTiming(statement) instanceof ConstraintTiming timing && !timing.deferred()
+                ? checkDeferredKeys(
+                        findStartIndex(index), index, key -> timing.appliesTo(key.name()), source, timestamp)
+                : null;
+    }
+
+    /** Returns the deferred violation of the statement at {@code index} if that is a transaction by itself. {@code source} is as above. */
+    @Nullable
+    SqlError checkSingleStatement(int index, DataSource source, long timestamp) {
+        LiveStatement statement = statements.get(index);
+        return hasDeferrableKeys
+                        && endIndexes.contains(index + 1)
+                        && findStartIndex(index) == index
+                        && !statement.isDiscarded()
+                        && statement.findReferences() instanceof ReferenceEnforcer references
+                ? references.findViolation(source, timestamp, _ -> false)
+                : null;
+    }
+
+    /** Returns whether the statement at {@code index} is the last of several in a transaction with deferrable foreign keys. */
+    boolean needsFinalCheck(int index) {
+        return hasDeferrableKeys && endIndexes.contains(index + 1) && findStartIndex(index) < index;
+    }
+
+    /** Returns the deferred violation of the transaction that ends with the statement at {@code index}. {@code source} includes its changes. */
+    @Nullable
+    SqlError checkTransaction(int index, DataSource source, long timestamp) {
+        return checkDeferredKeys(findStartIndex(index), index + 1, _ -> true, source, timestamp);
+    }
+
+    private @Nullable SqlError checkDeferredKeys(
+            int startIndex, int readerIndex, Predicate<ForeignKey> isDue, DataSource source, long timestamp) {
+        List<ReferenceEnforcer> enforcers = new ArrayList<>();
+        for (LiveStatement statement : statements.subList(startIndex, readerIndex)) {
+            if (isVisible(statement, readerIndex)
+                    && statement.findReferences() instanceof ReferenceEnforcer references) {
+                enforcers.add(references);
+            }
+        }
+        return ReferenceEnforcer.findDeferredViolation(enforcers, isDue, source, timestamp, memory);
+    }
+
+    private boolean isDeferred(ForeignKey key, int index) {
+        if (!key.isDeferrable()) {
+            return false;
+        }
+        for (int timingIndex :
+                timingIndexes.subSet(findStartIndex(index), true, index, false).descendingSet()) {
+            LiveStatement statement = statements.get(timingIndex);
+            if (isVisible(statement, index)
+                    && findTiming(statement) instanceof ConstraintTiming timing
+                    && timing.appliesTo(key.name())) {
+                return timing.deferred();
+            }
+        }
+        return key.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED;
+    }
+
+    private int findStartIndex(int index) {
+        return Objects.requireNonNullElse(endIndexes.floor(index), 0);
+    }
+
+    private static boolean isVisible(LiveStatement statement, int readerIndex) {
+        return !(statement.getDiscardIndex() instanceof Integer discardIndex) || discardIndex >= readerIndex;
+    }
+
+    private static @Nullable ConstraintTiming findTiming(LiveStatement statement) {
+        return statement.getPlan() instanceof ExecutablePlan plan && plan.getPlan() instanceof StatementPlan.Write write
+                ? write.timing()
+                : null;
+    }
+}

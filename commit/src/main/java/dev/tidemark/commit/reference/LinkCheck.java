@@ -1,0 +1,252 @@
+package dev.tidemark.commit.reference;
+
+import com.google.common.base.Verify;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.ForeignKey;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks one foreign key for the keys that some changes have touched. Each key has the counts of parents and children before the
+ * changes, which are read only if the result depends on them, and the differences that the changes make.
+ */
+final class LinkCheck {
+    private static final int ENTRY_BYTES = 128;
+
+    private final Link link;
+    private final MemoryContext memory;
+    private final Map<Key, Entry> entries = new HashMap<>();
+    private final List<Entry> uncheckedEntries = new ArrayList<>();
+
+    /** Ordered, so that every evaluation reports the same one. */
+    private final NavigableMap<Bytes, Entry> violations = new TreeMap<>();
+
+    private final Counts parents;
+    private final Counts children;
+
+    private static final class Entry {
+        final Key key;
+        long addedChildCount;
+        long removedChildCount;
+
+        /** The added parents minus the removed ones. */
+        long parentDifference;
+
+        /** The parents that have lost the key under RESTRICT. */
+        long restrictedCount;
+
+        /** Whether a deferred check has to examine the key, although the differences are zero. */
+        boolean lostParent;
+
+        boolean gainedChild;
+        boolean isUnchecked;
+
+        Entry(Key key) {
+            this.key = key;
+        }
+
+        boolean mayLackParent() {
+            return parentDifference < 0 || lostParent || gainedChild || (addedChildCount > 0 && parentDifference == 0);
+        }
+    }
+
+    LinkCheck(Link link, MemoryContext memory) {
+        this.link = link;
+        this.memory = memory;
+        parents = new Counts(link.getParents());
+        children = new Counts(link.getChildren());
+    }
+
+    Link getLink() {
+        return link;
+    }
+
+    /** Adds a change of a row of the table {@code tableId}, or with a negative {@code diff} retracts one. */
+    void addChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
+        if (tableId == link.getChild().id()) {
+            Key oldKey = link.findChildKey(oldRow);
+            Key newKey = link.findChildKey(newRow);
+            if (oldKey != null && !oldKey.equals(newKey)) {
+                markEntry(oldKey).removedChildCount += diff;
+            }
+            if (newKey != null && !newKey.equals(oldKey)) {
+                markEntry(newKey).addedChildCount += diff;
+            }
+        }
+        if (tableId == link.getForeignKey().parentTableId()) {
+            Key oldKey = link.findParentKey(oldRow);
+            Key newKey = link.findParentKey(newRow);
+            if (oldKey != null && !oldKey.equals(newKey)) {
+                Entry entry = markEntry(oldKey);
+                entry.parentDifference -= diff;
+                entry.restrictedCount += link.getAction(newRow) == ForeignKey.ReferentialAction.RESTRICT ? diff : 0;
+            }
+            if (newKey != null && !newKey.equals(oldKey)) {
+                markEntry(newKey).parentDifference += diff;
+            }
+        }
+    }
+
+    /** Adds the keys that the changes of {@code earlier} may have violated. This check must read a state that includes those changes. */
+    void addDeferredKeys(LinkCheck earlier) {
+        for (Entry entry : earlier.entries.values()) {
+            if (entry.mayLackParent()) {
+                Entry own = markEntry(entry.key);
+                own.lostParent |= entry.parentDifference < 0;
+                own.gainedChild |= entry.parentDifference >= 0;
+            }
+        }
+    }
+
+    private Entry markEntry(Key key) {
+        Entry entry = entries.get(key);
+        if (entry == null) {
+            entry = new Entry(key);
+            entries.put(key, entry);
+            memory.addBytes(ENTRY_BYTES + key.estimateHeapBytes());
+        }
+        markUnchecked(entry);
+        return entry;
+    }
+
+    private void markUnchecked(Entry entry) {
+        if (!entry.isUnchecked) {
+            entry.isUnchecked = true;
+            uncheckedEntries.add(entry);
+        }
+    }
+
+    /** Returns the read of the parents that {@link #findViolation} would start with, if any. */
+    @Nullable
+    ReadSpec findParentRead() {
+        List<Key> keys = listUnknownParents();
+        return keys.isEmpty() ? null : link.getParents().createCountingRead(keys);
+    }
+
+    private List<Key> listUnknownParents() {
+        List<Key> keys = new ArrayList<>();
+        for (Entry entry : uncheckedEntries) {
+            if (entry.mayLackParent() && entry.parentDifference == 0 && !parents.isKnown(entry.key)) {
+                keys.add(entry.key);
+            }
+        }
+        return keys;
+    }
+
+    /** Returns the error of the least violating key, if any. If {@code isDeferred}, only RESTRICT counts. */
+    @Nullable
+    SqlError findViolation(DataSource source, long timestamp, boolean isDeferred) {
+        if (isDeferred && !hasRestriction()) {
+            return null;
+        }
+        parents.readCounts(source, listUnknownParents(), timestamp);
+        List<Key> keys = new ArrayList<>();
+        for (Entry entry : uncheckedEntries) {
+            if (forbidsChildren(entry)
+                    && entry.addedChildCount <= entry.removedChildCount
+                    && !children.isKnown(entry.key)) {
+                keys.add(entry.key);
+            }
+        }
+        children.readCounts(source, keys, timestamp);
+        for (Entry entry : uncheckedEntries) {
+            entry.isUnchecked = false;
+            if (forbidsChildren(entry) && hasChildren(entry)) {
+                violations.put(entry.key.encoded(), entry);
+            } else {
+                violations.remove(entry.key.encoded());
+            }
+        }
+        uncheckedEntries.clear();
+        for (Entry entry : violations.values()) {
+            if (entry.restrictedCount > 0) {
+                return link.createRemainingChildError(entry.key, true);
+            }
+            if (!isDeferred) {
+                return entry.parentDifference < 0 || (entry.lostParent && !entry.gainedChild)
+                        ? link.createRemainingChildError(entry.key, false)
+                        : link.createMissingParentError(entry.key);
+            }
+        }
+        return null;
+    }
+
+    private boolean hasRestriction() {
+        return link.getForeignKey().onDelete() == ForeignKey.ReferentialAction.RESTRICT
+                || link.getForeignKey().onUpdate() == ForeignKey.ReferentialAction.RESTRICT;
+    }
+
+    private boolean forbidsChildren(Entry entry) {
+        return entry.restrictedCount > 0
+                || entry.parentDifference < 0
+                || (entry.mayLackParent() && parents.getCount(entry.key) == 0);
+    }
+
+    private boolean hasChildren(Entry entry) {
+        long difference = entry.addedChildCount - entry.removedChildCount;
+        return difference > 0 || children.getCount(entry.key) + difference > 0;
+    }
+
+    /** Applies the changes in {@code (afterTimestamp, timestamp]} to the counts that it has read. */
+    void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
+        parents.advanceTimestamp(source, afterTimestamp, timestamp);
+        children.advanceTimestamp(source, afterTimestamp, timestamp);
+    }
+
+    /** Makes the next check read all counts again. */
+    void forgetReads() {
+        parents.counts.clear();
+        children.counts.clear();
+        entries.values().forEach(this::markUnchecked);
+    }
+
+    /** The numbers of the rows of one table that have certain keys. */
+    private final class Counts {
+        private final KeyLookup lookup;
+        private final Object2LongOpenHashMap<Key> counts = new Object2LongOpenHashMap<>(0);
+
+        Counts(KeyLookup lookup) {
+            this.lookup = lookup;
+        }
+
+        boolean isKnown(Key key) {
+            return counts.containsKey(key);
+        }
+
+        long getCount(Key key) {
+            Verify.verify(isKnown(key), "the count of a key of table %s was not read", lookup.getTableId());
+            return counts.getLong(key);
+        }
+
+        /** A read that fails leaves its keys unknown. */
+        void readCounts(DataSource source, List<Key> keys, long timestamp) {
+            if (!keys.isEmpty()) {
+                Object2LongOpenHashMap<Key> found = new Object2LongOpenHashMap<>();
+                lookup.readCounts(source, keys, timestamp, found::addTo);
+                keys.forEach(key -> counts.put(key, found.getLong(key)));
+            }
+        }
+
+        void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
+            if (!counts.isEmpty()) {
+                lookup.readCountChanges(source, counts.keySet(), afterTimestamp, timestamp, (key, difference) -> {
+                    if (isKnown(key)) {
+                        counts.addTo(key, difference);
+                        markEntry(key);
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tidemark.commit.reference;
+
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.DataflowLimits;
+import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.StatementContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces {@link ReferenceRules} for one evaluation of a statement. Every source that it gets must show the tables as the statement
+ * sees them, without its own changes.
+ */
+public final class ReferenceEnforcer implements AutoCloseable {
+    private final List<LinkCheck> checks = new ArrayList<>();
+    private final @Nullable Cascades cascades;
+    private final MemoryContext memory;
+    private final long maxBytes;
+
+    /** Receives a change of one row, or with a negative {@code diff} its retraction. */
+    public interface ChangeSink {
+        void addChange(TableDefinition table, Row oldRow, @Nullable Row newRow, long diff);
+    }
+
+    /** {@code cascadeSink} receives the changes that referential actions make. */
+    public ReferenceEnforcer(
+            ReferenceRules rules, StatementContext context, DataflowLimits limits, ChangeSink cascadeSink) {
+        memory = limits.memory().createChild();
+        maxBytes = limits.maxStatementBytes();
+        rules.getLinks().forEach(link -> checks.add(new LinkCheck(link, memory)));
+        cascades = rules.getCascadeTables().isEmpty()
+                ? null
+                : new Cascades(
+                        rules.getLinks().stream().filter(Link::changesChildren).toList(),
+                        context,
+                        memory,
+                        (table, oldRow, newRow, diff) -> {
+                            checks.forEach(check -> check.addChange(table.id(), oldRow, newRow, diff));
+                            cascadeSink.addChange(table, oldRow, newRow, diff);
+                        });
+    }
+
+    /** Adds one of the statement's own changes, or with a negative {@code diff} retracts one. */
+    public void addChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
+        for (LinkCheck check : checks) {
+            check.addChange(tableId, oldRow, newRow, diff);
+        }
+        if (cascades != null) {
+            cascades.addChange(tableId, oldRow, newRow, diff);
+        }
+        checkMemory();
+    }
+
+    private void checkMemory() {
+        if (memory.getUsedBytes() > maxBytes) {
+            throw SqlException.createAbort(SqlError.of(SqlState.OUT_OF_MEMORY, "out of memory")
+                    .withDetail(
+                            "Enforcing the foreign keys of the statement needs more than " + (maxBytes >> 20) + " MiB.")
+                    .withHint("Write fewer rows in one statement."));
+        }
+    }
+
+    /** Passes the cascades of the changes so far to the sink, or their corrections. */
+    public void deriveCascades(DataSource source, long timestamp, Cancellation cancellation) {
+        if (cascades != null) {
+            cascades.deriveChanges(source, timestamp, () -> {
+                cancellation.throwIfCancelled();
+                checkMemory();
+                memory.awaitCapacity();
+            });
+        }
+    }
+
+    /** Returns an error of a row that a cascade changes, if there is any, and preferably {@code expected}. */
+    public @Nullable SqlError findCascadeError(@Nullable SqlError expected) {
+        if (cascades == null) {
+            return null;
+        }
+        return expected != null && cascades.getErrors().getCount(expected) > 0
+                ? expected
+                : cascades.getErrors().findFirst();
+    }
+
+    /** Returns the first violation of the changes so far. Of a foreign key that satisfies {@code isDeferred}, only RESTRICT counts. */
+    public @Nullable SqlError findViolation(DataSource source, long timestamp, Predicate<ForeignKey> isDeferred) {
+        for (LinkCheck check : checks) {
+            if (check.findViolation(
+                            source, timestamp, isDeferred.test(check.getLink().getForeignKey()))
+                    instanceof SqlError error) {
+                return error;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns the first violation that the changes of {@code enforcers} have left of the foreign keys that satisfy {@code isDue}.
+     * Unlike elsewhere, {@code source} must include those changes.
+     */
+    public static @Nullable SqlError findDeferredViolation(
+            List<ReferenceEnforcer> enforcers,
+            Predicate<ForeignKey> isDue,
+            DataSource source,
+            long timestamp,
+            MemoryContext parentMemory) {
+        try (MemoryContext memory = parentMemory.createChild()) {
+            Map<List<Object>, LinkCheck> merged = new LinkedHashMap<>();
+            for (ReferenceEnforcer enforcer : enforcers) {
+                for (LinkCheck check : enforcer.checks) {
+                    Link link = check.getLink();
+                    if (link.getForeignKey().isDeferrable() && isDue.test(link.getForeignKey())) {
+                        merged.computeIfAbsent(
+                                        List.of(
+                                                link.getChild().id(),
+                                                link.getForeignKey().name()),
+                                        _ -> new LinkCheck(link, memory))
+                                .addDeferredKeys(check);
+                    }
+                }
+            }
+            return merged.values().stream()
+                    .map(check -> check.findViolation(source, timestamp, false))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+    }
+
+    /** Adds the reads of parents that the checks will make unless one fails, for prefetching. */
+    public void collectParentReads(List<ReadSpec> reads) {
+        for (LinkCheck check : checks) {
+            if (check.findParentRead() instanceof ReadSpec read) {
+                reads.add(read);
+            }
+        }
+    }
+
+    /** Applies the changes in {@code (afterTimestamp, timestamp]} to what it has read. */
+    public void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
+        checks.forEach(check -> check.advanceTimestamp(source, afterTimestamp, timestamp));
+        if (cascades != null) {
+            cascades.advanceTimestamp(source, afterTimestamp, timestamp);
+        }
+    }
+
+    /** Makes the next checks read again. The statement must only insert rows, so that it has no cascades. */
+    public void forgetReads() {
+        checks.forEach(LinkCheck::forgetReads);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.gateway.transaction;
+
+import static dev.tidemark.gateway.transaction.CatchUpScenario.ROLLBACK;
+import static dev.tidemark.gateway.transaction.CatchUpScenario.SAVEPOINT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.core.Row;
+import dev.tidemark.gateway.statement.CommitReport;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks and cascades beside concurrent writes, whether the sequencer folds them or the gateway catches up. */
+class ForeignKeyCatchUpTest {
+    private static final List<String> SETUP = List.of(
+            "CREATE TABLE depots (id bigint PRIMARY KEY, hub bigint REFERENCES depots ON DELETE CASCADE ON UPDATE CASCADE, code bigint UNIQUE, load bigint)",
+            "CREATE TABLE docks (id bigint PRIMARY KEY, depot bigint REFERENCES depots ON DELETE CASCADE ON UPDATE CASCADE,"
+                    + " code bigint REFERENCES depots (code) ON DELETE SET NULL ON UPDATE CASCADE, load bigint)",
+            "CREATE INDEX ON docks (depot)",
+            "CREATE TABLE holds (id bigint PRIMARY KEY, dock bigint REFERENCES docks, later_dock bigint REFERENCES docks DEFERRABLE INITIALLY DEFERRED)",
+            "INSERT INTO depots SELECT n, CASE WHEN n > 3 THEN n / 2 END, n, n FROM generate_series(0, 8) n",
+            "INSERT INTO docks SELECT n, n * 2 % 9, n * 5 % 9, n FROM generate_series(0, 8) n",
+            "INSERT INTO holds VALUES (0, 0, NULL), (1, NULL, 5)");
+
+    private static final List<String> WRITES = List.of(
+            "DELETE FROM depots WHERE id = #",
+            "DELETE FROM depots WHERE load > 4 + #",
+            "DELETE FROM depots WHERE load % 4 = # % 4 AND id > 1",
+            "UPDATE depots SET id = id + 20 WHERE load < #",
+            "UPDATE depots SET code = code + 100 WHERE load > #",
+            "UPDATE depots SET hub = load WHERE id = #",
+            "UPDATE docks SET depot = load WHERE id < # / 2",
+            "UPDATE docks SET load = load + 1",
+            "DELETE FROM docks WHERE load = #",
+            "INSERT INTO depots VALUES (9 + #, #, NULL, #)",
+            "INSERT INTO docks VALUES (9 + #, #, NULL, #)",
+            "INSERT INTO docks SELECT n, n % (1 + #), NULL, 0 FROM generate_series(30, 36) n",
+            "INSERT INTO holds VALUES (2 + #, NULL, #)",
+            "DELETE FROM holds WHERE id < #");
+
+    private static final List<String> OTHER_STATEMENTS = List.of(
+            SAVEPOINT,
+            ROLLBACK,
+            "SET CONSTRAINTS ALL IMMEDIATE",
+            "SET CONSTRAINTS ALL DEFERRED",
+            "SELECT depot FROM docks WHERE id = #");
+
+    private static final List<String> CONCURRENT_WRITES = List.of(
+            "UPDATE depots SET load = # WHERE id = #",
+            "UPDATE depots SET load = # WHERE id = #",
+            "UPDATE depots SET hub = (SELECT id FROM depots WHERE id = #) WHERE id = #",
+            "UPDATE docks SET load = # WHERE id = #",
+            "UPDATE docks SET depot = (SELECT id FROM depots WHERE id = #) WHERE id = #",
+            "INSERT INTO docks SELECT 9 + #, id, code, # FROM depots WHERE id = # ON CONFLICT DO NOTHING",
+            "INSERT INTO depots VALUES (9 + # % 3, NULL, NULL, #) ON CONFLICT DO NOTHING",
+            "INSERT INTO holds SELECT 20 + #, id, id FROM docks WHERE id = # ON CONFLICT DO NOTHING",
+            "DELETE FROM holds WHERE id = # % 2",
+            "DELETE FROM docks WHERE id = # AND NOT EXISTS (SELECT FROM holds WHERE docks.id IN (dock, later_dock))",
+            "DELETE FROM depots d WHERE id = # AND NOT EXISTS (SELECT FROM depots WHERE hub = d.id)"
+                    + " AND NOT EXISTS (SELECT FROM docks k, holds WHERE depot = d.id AND k.id IN (dock, later_dock))");
+
+    @ParameterizedTest
+    @CsvSource({"8192, false", "4, false", "4, true"})
+    void commitEqualsEvaluationAtItsTimestampAndLeavesNoOrphan(int maxRowCount, boolean startsStaged) {
+        new CatchUpScenario(
+                        new RequestLimits(maxRowCount, 1 << 20, 256),
+                        SETUP,
+                        WRITES,
+                        OTHER_STATEMENTS,
+                        CONCURRENT_WRITES,
+                        startsStaged,
+                        ForeignKeyCatchUpTest::readRows)
+                .checkSeeds(100);
+    }
+
+    private static List<Row> readRows(ScriptedSession session) {
+        assertThat(session.queryRows("""
+                SELECT hub FROM depots WHERE hub NOT IN (SELECT id FROM depots)
+                UNION ALL SELECT depot FROM docks WHERE depot NOT IN (SELECT id FROM depots)
+                UNION ALL SELECT code FROM docks WHERE code NOT IN (SELECT coalesce(code, -1) FROM depots)
+                UNION ALL SELECT n FROM holds, unnest(ARRAY[dock, later_dock]) n WHERE n NOT IN (SELECT id FROM docks)
+                EXCEPT SELECT NULL""")).as("orphans").isEmpty();
+        return session.queryRows(
+                "SELECT 1, * FROM depots UNION ALL SELECT 2, * FROM docks UNION ALL SELECT 3, *, 0 FROM holds ORDER BY 1, 2");
+    }
+
+    /** A stage is not folded at all, so any conflict would cost it another attempt. */
+    @ParameterizedTest
+    @CsvSource({
+        "8192, UPDATE depots SET load = load + 1",
+        "4, UPDATE depots SET load = load + 1 WHERE id = 1",
+        "8192, DELETE FROM depots WHERE id = 8; UPDATE depots SET load = 0"
+    })
+    void updateOfOtherColumnsOfParentIsNoConflict(int maxRowCount, String concurrentWrites) {
+        ScriptedSession.runScript(new RequestLimits(maxRowCount, 1 << 20, 256), session -> {
+            SETUP.forEach(session::executeElsewhere);
+            Transaction transaction = session.beginTransaction();
+            session.answerPipeline(
+                    transaction, "INSERT INTO docks SELECT n, n % 6, NULL, 0 FROM generate_series(30, 41) n");
+            session.executeElsewhere(concurrentWrites.split("; "));
+            boolean[] hasEnded = {false};
+            session.platform.runInBackground(() -> {
+                while (!hasEnded[0]) {
+                    session.executeElsewhere("UPDATE depots SET load = load + 1 WHERE id = 2");
+                }
+            });
+            CommitReport report = session.commit(transaction);
+            hasEnded[0] = true;
+
+            assertThat(report.error()).isNull();
+            assertThat(report.statistics().attemptCount()).isEqualTo(1);
+            assertThat(report.statistics().foldedUpdateCount()).isZero();
+        });
+    }
+}
