@@ -2,6 +2,7 @@ package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -13,6 +14,7 @@ import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.AccessPath;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +108,12 @@ final class AccessPathEvaluator {
     private KeyCondition evaluateEquality(List<Integer> columns, Row row, StatementContext context) {
         List<Bytes> first = evaluateCandidates(0, row, context);
         if (operands.length == 1) {
-            return new KeyCondition.Equal(columns, first.size() == 1 ? Set.of(first.getFirst()) : new HashSet<>(first));
+            // Every request and page sorts the keys, which takes one pass if they arrive in order.
+            return new KeyCondition.Equal(
+                    columns,
+                    first.size() == 1
+                            ? Set.of(first.getFirst())
+                            : new LinkedHashSet<>(Ordering.natural().sortedCopy(first)));
         }
         List<List<Bytes>> lists = new ArrayList<>(List.of(first));
         long combinationCount = first.size();
