@@ -2,7 +2,6 @@ package dev.tidemark.core.codec;
 
 import com.google.common.base.Defaults;
 import com.google.common.base.Preconditions;
-import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * from the mask reads as null, zero or false, which is how data from before the component existed stays readable. A component with
  * {@link Since} is absent while it has that value, which is how a reader from before it existed can read new data.
  */
-final class RecordCodec implements Codec<Object> {
+final class RecordCodec extends DerivedCodec {
     private static final MethodHandle ADD_BIT = findStatic("addBit", long.class, long.class, long.class, Object.class);
     private static final MethodHandle OMIT_DEFAULT =
             findStatic("omitDefault", Object.class, Object.class, Object.class);
@@ -31,18 +29,19 @@ final class RecordCodec implements Codec<Object> {
             Map.of(List.class, List.of(), Set.class, Set.of(), Map.class, Map.of());
     private static final MethodHandle WRITE_MASK = findStatic("writeMask", void.class, ByteWriter.class, long.class);
     private static final MethodHandle WRITE_COMPONENT =
-            findStatic("writeComponent", void.class, Codec.class, ByteWriter.class, Object.class);
+            findStatic("writeComponent", void.class, DerivedCodec.class, ByteWriter.class, Object.class);
 
     private final MethodHandle constructor;
     private final MethodHandle[] accessors;
     private final @Nullable Object[] defaults;
-    /** Resolved on first use, because record types can be recursive. */
-    private final Supplier<List<Codec<Object>>> componentCodecs;
+    private final RecordComponent[] components;
 
-    private final Supplier<MethodHandle> encoder = Suppliers.memoize(this::composeEncoder);
+    // Resolved on first use, because record types can be recursive. Threads that race compute equivalent values.
+    private volatile DerivedCodec @Nullable [] componentCodecs;
+    private volatile @Nullable MethodHandle encoder;
 
     RecordCodec(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
+        components = type.getRecordComponents();
         Preconditions.checkArgument(components.length < Long.SIZE, "%s has too many components", type);
         Class<?>[] types =
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
@@ -66,15 +65,17 @@ final class RecordCodec implements Codec<Object> {
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot derive a codec for " + type, e);
         }
-        componentCodecs = Suppliers.memoize(() -> Arrays.stream(components)
-                .map(component -> Codecs.getCodec(component.getGenericType()))
-                .toList());
     }
 
     @Override
     public void write(ByteWriter writer, Object value) {
+        MethodHandle handle = encoder;
+        if (handle == null) {
+            handle = composeEncoder();
+            encoder = handle;
+        }
         try {
-            encoder.get().invokeExact(writer, value);
+            handle.invokeExact(writer, value);
         } catch (Throwable e) {
             throw propagateFailure(e);
         }
@@ -84,18 +85,27 @@ final class RecordCodec implements Codec<Object> {
     public Object read(ByteReader reader) {
         long mask = reader.readUnsigned();
         Preconditions.checkArgument(mask >>> defaults.length == 0, "component mask %s is from a newer format", mask);
-        List<Codec<Object>> codecs = componentCodecs.get();
-        @Nullable Object[] components = defaults.clone();
-        for (int index = 0; index < components.length; index++) {
-            if ((mask & (1L << index)) != 0) {
-                components[index] = codecs.get(index).read(reader);
-            }
+        DerivedCodec[] codecs = getComponentCodecs();
+        @Nullable Object[] values = new Object[codecs.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (mask & (1L << index)) != 0 ? codecs[index].read(reader) : defaults[index];
         }
         try {
-            return (Object) constructor.invokeExact(components);
+            return (Object) constructor.invokeExact(values);
         } catch (Throwable e) {
             throw propagateFailure(e);
         }
+    }
+
+    private DerivedCodec[] getComponentCodecs() {
+        DerivedCodec[] codecs = componentCodecs;
+        if (codecs == null) {
+            codecs = Arrays.stream(components)
+                    .map(component -> Codecs.getCodec(component.getGenericType()))
+                    .toArray(DerivedCodec[]::new);
+            componentCodecs = codecs;
+        }
+        return codecs;
     }
 
     /**
@@ -104,17 +114,15 @@ final class RecordCodec implements Codec<Object> {
      */
     private MethodHandle composeEncoder() {
         MethodHandle mask = MethodHandles.dropArguments(MethodHandles.constant(long.class, 0L), 0, Object.class);
-        MethodHandle components =
-                MethodHandles.empty(MethodType.methodType(void.class, ByteWriter.class, Object.class));
+        MethodHandle writers = MethodHandles.empty(MethodType.methodType(void.class, ByteWriter.class, Object.class));
         for (int index = accessors.length - 1; index >= 0; index--) {
             MethodHandle addBit = MethodHandles.insertArguments(ADD_BIT, 0, 1L << index);
             mask = MethodHandles.foldArguments(MethodHandles.filterArguments(addBit, 1, accessors[index]), mask);
-            MethodHandle writeComponent =
-                    WRITE_COMPONENT.bindTo(componentCodecs.get().get(index));
-            components = MethodHandles.foldArguments(
-                    components, MethodHandles.filterArguments(writeComponent, 1, accessors[index]));
+            MethodHandle writeComponent = WRITE_COMPONENT.bindTo(getComponentCodecs()[index]);
+            writers = MethodHandles.foldArguments(
+                    writers, MethodHandles.filterArguments(writeComponent, 1, accessors[index]));
         }
-        return MethodHandles.foldArguments(components, MethodHandles.filterArguments(WRITE_MASK, 1, mask));
+        return MethodHandles.foldArguments(writers, MethodHandles.filterArguments(WRITE_MASK, 1, mask));
     }
 
     static @Nullable Object omitDefault(@Nullable Object defaultValue, @Nullable Object component) {
@@ -129,7 +137,7 @@ final class RecordCodec implements Codec<Object> {
         writer.writeUnsigned(mask);
     }
 
-    static void writeComponent(Codec<Object> codec, ByteWriter writer, @Nullable Object component) {
+    static void writeComponent(DerivedCodec codec, ByteWriter writer, @Nullable Object component) {
         if (component != null) {
             codec.write(writer, component);
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.session;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -33,6 +34,7 @@ final class PreparedStatement {
     private final long planBytes;
     private @Nullable Long expansionBytes;
     private @Nullable HashCode textHash;
+    private @Nullable List<Integer> inferredOids;
     private boolean executed;
     private boolean started;
     private CompiledStatement compiled;
@@ -78,6 +80,17 @@ final class PreparedStatement {
     /** Returns whether the client gave the type of a parameter, as opposed to leaving it to the planner. */
     boolean isDeclared(int parameterIndex) {
         return parameterIndex < declaredOids.length && StatementPreparer.isDeclared(declaredOids[parameterIndex]);
+    }
+
+    /** Returns the OIDs of all parameters, or none if the planner has inferred no type other than text. */
+    List<Integer> listInferredOids() {
+        if (inferredOids == null) {
+            boolean needsNoInference = IntStream.range(0, parameterTypes.size())
+                    .allMatch(index ->
+                            isDeclared(index) || parameterTypes.get(index).equals(SqlType.TEXT));
+            inferredOids = needsNoInference ? List.of() : Lists.transform(parameterTypes, SqlType::getOid);
+        }
+        return inferredOids;
     }
 
     long getRetainedBytes() {

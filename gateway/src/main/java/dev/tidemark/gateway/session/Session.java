@@ -12,7 +12,6 @@ import dev.tidemark.gateway.monitor.SessionRegistry;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.settings.SessionSettings;
-import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.SettingValues;
 import dev.tidemark.gateway.statement.CommittedResults;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
@@ -259,7 +258,7 @@ final class Session implements AutoCloseable {
         inPipeline = false;
         skippingToSync = false;
         SettingValues values = settings.getValues();
-        activity.endPipeline(inBlock, values.getValue(Setting.APPLICATION_NAME));
+        activity.endPipeline(inBlock, values.applicationName());
         if (inBlock) {
             activity.startTerminationTimer(values.idleInTransactionTimeoutMillis(), IDLE_IN_TRANSACTION_TIMEOUT);
         } else {

@@ -1,11 +1,9 @@
 package dev.tidemark.gateway.session;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.ByteWriter;
-import dev.tidemark.core.SqlType;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.statement.Statement;
@@ -14,7 +12,6 @@ import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,13 +68,7 @@ final class StatementDigests {
 
             @Override
             public List<Integer> listInferredOids() {
-                PreparedStatement statement = portal.getStatement();
-                List<SqlType> types = statement.getParameterTypes();
-                return IntStream.range(0, types.size())
-                                .allMatch(index -> statement.isDeclared(index)
-                                        || types.get(index).equals(SqlType.TEXT))
-                        ? List.of()
-                        : Lists.transform(types, SqlType::getOid);
+                return portal.getStatement().listInferredOids();
             }
 
             @Override

@@ -34,6 +34,7 @@ final class CapturedSettings extends AbstractMap<String, String> {
     public @Nullable String get(Object key) {
         return switch (Setting.findSetting((String) key)) {
             case null -> values.assigned().getOrDefault(key, applicationNames.contains(key) ? "" : null);
+            case TIME_ZONE -> values.zoneName();
             case REQUEST_ID -> requestId;
             case COMMIT_TIMESTAMP -> commitTimestamp == 0 ? "" : Long.toString(commitTimestamp);
             case READ_TIMESTAMP -> readTimestamp == 0 ? "" : Long.toString(readTimestamp);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettingValues(
         Map<String, String> assigned,
+        String applicationName,
+        String zoneName,
         ZoneId zone,
         boolean atomicMode,
         boolean readOnly,
@@ -37,6 +39,8 @@ public record SettingValues(
         int replicaIndex = Integer.parseInt(getValue(assigned, Setting.READ_REPLICA));
         return new SettingValues(
                 Map.copyOf(assigned),
+                getValue(assigned, Setting.APPLICATION_NAME),
+                getValue(assigned, Setting.TIME_ZONE),
                 TimeZones.getZone(getValue(assigned, Setting.TIME_ZONE)),
                 getValue(assigned, Setting.PIPELINE_MODE).equals("atomic"),
                 getValue(assigned, Setting.TRANSACTION_READ_ONLY).equals("on"),

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import com.google.common.primitives.Longs;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.StatementOutput;
@@ -25,9 +24,10 @@ import dev.tidemark.gateway.stage.Stage;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.CommittedResults;
 import dev.tidemark.gateway.statement.Results;
+import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -189,23 +189,28 @@ final class RecordedOutcomes {
         if (definitionSignature != null && boundary == boundaries.getLast()) {
             return definitionSignature;
         }
-        long[] digests = streamRecordedIndexes(startIndex, boundary)
-                .mapToLong(index -> steps.getStatement(index).digest().getAsLong())
-                .toArray();
-        long[] nameHashes = streamRecordedIndexes(startIndex, boundary)
-                .mapToLong(index -> steps.getStatement(index).digest().hashColumnNames())
-                .toArray();
+        LongArrayList digests = new LongArrayList(boundary.endIndex() - startIndex);
+        LongArrayList nameHashes = new LongArrayList(boundary.endIndex() - startIndex);
         InferredParameterTypes types = new InferredParameterTypes();
-        streamRecordedIndexes(startIndex, boundary).forEach(index -> types.addStatement(steps.getStatement(index)));
+        boolean hasNames = false;
+        for (int index = startIndex; index < boundary.endIndex(); index++) {
+            if (isRecorded(index)) {
+                Statement statement = steps.getStatement(index);
+                long nameHash = statement.digest().hashColumnNames();
+                digests.add(statement.digest().getAsLong());
+                nameHashes.add(nameHash);
+                hasNames |= nameHash != 0;
+                types.addStatement(statement);
+            }
+        }
+        if (hasNames) {
+            digests.addAll(nameHashes);
+        }
         OutcomeSignature.Interaction interaction = findInteraction(boundary.id());
         if (interaction != null) {
             types.addAll(steps.getUndoneTypes());
         }
-        return OutcomeSignature.create(
-                        Arrays.stream(nameHashes).allMatch(hash -> hash == 0)
-                                ? digests
-                                : Longs.concat(digests, nameHashes),
-                        interaction)
+        return OutcomeSignature.create(digests.toLongArray(), interaction)
                 .withParameterOids(types.getOidsByTextDigest());
     }
 
@@ -299,8 +304,11 @@ final class RecordedOutcomes {
 
     /** An outcome omits the statements that are only validated. */
     private IntStream streamRecordedIndexes(int startIndex, Boundary boundary) {
-        return IntStream.range(startIndex, boundary.endIndex())
-                .filter(index -> !liveTransaction.getStatements().get(index).isDiscarded());
+        return IntStream.range(startIndex, boundary.endIndex()).filter(this::isRecorded);
+    }
+
+    private boolean isRecorded(int index) {
+        return !liveTransaction.getStatements().get(index).isDiscarded();
     }
 
     /** If another submission committed after this one had sent results, those may show values that are not stored. */

@@ -8,13 +8,12 @@ import dev.tidemark.gateway.wire.FrontendMessage.Target;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes message bodies, for one thread at a time. */
+/** Decodes message bodies, which must be on the heap. */
 final class MessageDecoder {
     private static final String MESSAGE_TYPES = "QPBDECSHXdcfpF";
     private static final int CANCEL_REQUEST_CODE = 80877102;
@@ -22,7 +21,7 @@ final class MessageDecoder {
     private static final int GSS_REQUEST_CODE = 80877104;
     private static final int MAJOR_VERSION = 3;
 
-    private final CharsetDecoder textDecoder = StandardCharsets.UTF_8.newDecoder();
+    private MessageDecoder() {}
 
     static boolean isMessageType(byte type) {
         return MESSAGE_TYPES.indexOf(type) >= 0;
@@ -35,7 +34,7 @@ final class MessageDecoder {
         return new FrontendMessage.Invalid(error, type == 'Q' || type == 'F' || type == 'S', legibleText);
     }
 
-    FrontendMessage decodeMessage(byte type, ByteBuffer body) {
+    static FrontendMessage decodeMessage(byte type, ByteBuffer body) {
         int start = body.position();
         try {
             FrontendMessage message = decodeBody(type, body);
@@ -50,7 +49,7 @@ final class MessageDecoder {
         }
     }
 
-    private FrontendMessage decodeBody(byte type, ByteBuffer body) {
+    private static FrontendMessage decodeBody(byte type, ByteBuffer body) {
         return switch (type) {
             case 'Q' -> new FrontendMessage.Query(readString(body));
             case 'P' -> new FrontendMessage.Parse(readString(body), readString(body), readOids(body));
@@ -71,7 +70,7 @@ final class MessageDecoder {
         };
     }
 
-    StartupPacket decodeStartupPacket(ByteBuffer body) {
+    static StartupPacket decodeStartupPacket(ByteBuffer body) {
         try {
             int code = body.getInt();
             return switch (code) {
@@ -85,7 +84,7 @@ final class MessageDecoder {
         }
     }
 
-    private StartupPacket decodeStartup(int majorVersion, int minorVersion, ByteBuffer body) {
+    private static StartupPacket decodeStartup(int majorVersion, int minorVersion, ByteBuffer body) {
         if (majorVersion != MAJOR_VERSION) {
             throw SqlException.createUnsupported("frontend protocol " + majorVersion + "." + minorVersion);
         }
@@ -96,18 +95,27 @@ final class MessageDecoder {
         return new StartupPacket.Startup(minorVersion, parameters);
     }
 
-    private String readString(ByteBuffer body) {
+    private static String readString(ByteBuffer body) {
         int start = body.position();
         int limit = body.limit();
         int end = start;
-        while (end < limit && body.get(end) != 0) {
-            end++;
+        boolean isAscii = true;
+        for (byte next; end < limit && (next = body.get(end)) != 0; end++) {
+            isAscii &= next > 0;
         }
         if (end == limit) {
             throw createViolation("invalid message format: unterminated string");
         }
         try {
-            return end == start ? "" : textDecoder.decode(body.limit(end)).toString();
+            if (end == start) {
+                return "";
+            }
+            return isAscii
+                    ? new String(body.array(), body.arrayOffset() + start, end - start, StandardCharsets.ISO_8859_1)
+                    : StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(body.limit(end))
+                            .toString();
         } catch (CharacterCodingException _) {
             throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
         } finally {

@@ -22,7 +22,6 @@ public final class MessageReader {
 
     private final FrontendConnection connection;
     private final MemoryAccount memory;
-    private final MessageDecoder decoder = new MessageDecoder();
 
     /** The unread bytes. It is normally a chunk as it arrived, and is copied only if a message spans chunks. */
     private ByteBuffer input = NO_INPUT;
@@ -56,7 +55,7 @@ public final class MessageReader {
             throw new ConnectionClosedException(SqlState.PROTOCOL_VIOLATION, "invalid length of startup packet");
         }
         awaitBytes(length, interruptCheck);
-        return decoder.decodeStartupPacket(sliceBody(Integer.BYTES, length));
+        return MessageDecoder.decodeStartupPacket(sliceBody(Integer.BYTES, length));
     }
 
     /** Answers an SSLRequest and encrypts all later traffic. Returns when the handshake starts, and calls {@code onQueued} when only the gateway delays that. */
@@ -115,7 +114,7 @@ public final class MessageReader {
         if (length > MAX_LOOP_MESSAGE_BYTES) {
             CarrierLoop.leaveLoop();
         }
-        FrontendMessage message = decoder.decodeMessage(type, sliceBody(HEADER_BYTES, lastMessageBytes));
+        FrontendMessage message = MessageDecoder.decodeMessage(type, sliceBody(HEADER_BYTES, lastMessageBytes));
         handledMessageBytes = reservedBytes;
         reservedBytes = 0;
         return message;
@@ -162,7 +161,7 @@ public final class MessageReader {
         }
         int bodyBytes = input.getInt(input.position() + 1) - Integer.BYTES;
         return bodyBytes >= 0
-                && decoder.decodeMessage((byte) 'E', input.slice(input.position() + HEADER_BYTES, bodyBytes))
+                && MessageDecoder.decodeMessage((byte) 'E', input.slice(input.position() + HEADER_BYTES, bodyBytes))
                         instanceof FrontendMessage.Execute execute
                 && execute.portalName().equals(portalName);
     }
