@@ -232,7 +232,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             adoptNewestTopology();
             reconcileSupervisors();
             waiters.expireWaiters();
-            context.pools().setForegroundLoad(reads.sampleLoad());
+            context.pools().setForegroundLoad(reads.sampleLoad(), findBacklogLevel());
             checkpointServer.expireLeases();
             for (PartitionReplica replica : listOpenReplicas()) {
                 replica.runMaintenance();
@@ -246,6 +246,14 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         } catch (Throwable e) {
             FailStop.halt("maintenance of " + context.directory() + " failed", e);
         }
+    }
+
+    private int findBacklogLevel() {
+        return listOpenReplicas().stream()
+                .flatMap(replica -> replica.getKeyspaces().stream())
+                .mapToInt(Keyspace::getBacklogLevel)
+                .max()
+                .orElse(0);
     }
 
     /**

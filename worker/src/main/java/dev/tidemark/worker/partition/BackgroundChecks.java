@@ -21,9 +21,6 @@ final class BackgroundChecks {
     /** A stale change is preceded by a write that it missed. The two are compared if they are at most this far apart. */
     private static final long WINDOW_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    /** Counting an entry of an index counts as merging this much. */
-    private static final int COUNTED_ENTRY_BYTES = 48;
-
     private final ReplicaTasks tasks;
     private final ObjLongConsumer<StoredTable> staleCommitListener;
 
@@ -54,13 +51,13 @@ final class BackgroundChecks {
     void checkRangeDeletion(StoredTable table, RangeDeletion deletion, Manifest.RangeEntry stage, long since) {
         RangeRows rows = new RangeRows(table, deletion, deletion.timestamp() - 1);
         HistoryCheck check = new HistoryCheck(table);
-        tasks.executeWithOwnedRuns(tasks.pools().checks, () -> {
+        tasks.executeThrottled(tasks.pools().checks, () -> {
             try (rows;
                     check) {
                 if ((stage.snapshotTimestamp() >= since
                                 && check.hasMissedCorrection(
                                         deletion, stage.snapshotTimestamp(), stage.correctionHash()))
-                        || rows.countRows(tasks.createPacer(COUNTED_ENTRY_BYTES)) != deletion.rowCount()) {
+                        || rows.countRows() != deletion.rowCount()) {
                     staleCommitListener.accept(table, deletion.timestamp());
                 }
             }
@@ -95,7 +92,7 @@ final class BackgroundChecks {
     private void startCheck(StoredTable table, Function<HistoryCheck, OptionalLong> search) {
         if (table.hasExactChanges()) {
             HistoryCheck check = new HistoryCheck(table);
-            tasks.executeWithOwnedRuns(tasks.pools().checks, () -> {
+            tasks.executeThrottled(tasks.pools().checks, () -> {
                 try (check) {
                     search.apply(check).ifPresent(timestamp -> staleCommitListener.accept(table, timestamp));
                 }

@@ -2,14 +2,17 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.core.disk.Volume;
 import dev.tidemark.core.memory.MemoryPool;
+import dev.tidemark.worker.store.BackgroundThrottle;
 import dev.tidemark.worker.store.DiskSpace;
-import dev.tidemark.worker.store.MergePacer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -27,6 +30,8 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
 
     private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
+    private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 64;
+    private static final long EXPEDITED_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */
     private static final int SORT_MEMORY_FACTOR = 3;
@@ -44,9 +49,9 @@ public final class BackgroundPools implements AutoCloseable {
     final ExecutorService catchUps;
     private final ExecutorService deletions;
     /** A queued check keeps its layers on the disk, so it must not wait behind the build of an index. */
-    final ExecutorService checks;
+    final ThreadPoolExecutor checks;
 
-    final MergePacer mergePacer;
+    final BackgroundThrottle throttle;
     final MemoryPool statementMemory;
     private final DiskSpace diskSpace;
     private final long memoryBytes;
@@ -56,6 +61,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final AtomicLong queuedChunkBytes = new AtomicLong();
     private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
     private volatile boolean hasForegroundLoad;
+    private volatile long expeditedFlushEndNanos = System.nanoTime();
     private volatile long maxSmallRangeBytes = 512 << 10;
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
@@ -75,7 +81,7 @@ public final class BackgroundPools implements AutoCloseable {
         this.catchUps = createBulkPool("worker-catch-up-", Math.max(2, threadCount / 3));
         this.deletions = createBulkPool("worker-deletion-", Math.max(1, threadCount / 3));
         this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
-        this.mergePacer = new MergePacer(processorCount);
+        this.throttle = new BackgroundThrottle(processorCount);
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
@@ -109,22 +115,17 @@ public final class BackgroundPools implements AutoCloseable {
         return maxSmallRangeBytes;
     }
 
-    /** Blocks like a merge of {@code byteCount} bytes while small statements are running. */
-    void paceUnderLoad(int byteCount) {
-        if (hasForegroundLoad) {
-            mergePacer.pause(byteCount);
-        }
-    }
-
     /** Divides the memory among the replicas. Each may fill one set of memtables while it writes another, and keep half as much in small runs. */
     public void setReplicaCount(int replicaCount) {
         long share = 2 * (memoryBytes - chunkMemoryBytes) / (5L * Math.max(1, replicaCount));
         memtableLimitBytes = Math.clamp(share, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
     }
 
-    /** Tells whether small statements are running, so that bulk work should leave them most of the processors and of the disk. */
-    public void setForegroundLoad(boolean isPresent) {
+    /** Tells whether small statements are running, so that bulk work should leave them most of the processors and of the disk. {@code backlogLevel} is the greatest of any replica. */
+    public void setForegroundLoad(boolean isPresent, int backlogLevel) {
         hasForegroundLoad = isPresent;
+        throttle.updateLimit(
+                isPresent, Math.max(backlogLevel, checks.getQueue().size() / QUEUED_CHECKS_PER_BACKLOG_LEVEL));
         // The apply thread would block once the queued sorts have reserved all of their memory.
         largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
     }
@@ -140,6 +141,15 @@ public final class BackgroundPools implements AutoCloseable {
     /** Returns whether checkpoints should write slowly, which keeps the syncs of a log on the same disk fast. */
     boolean mayPaceCheckpoints() {
         return hasForegroundLoad && checkpointWaiterCount.get() == 0;
+    }
+
+    /** Exempts the flushes of all replicas from the throttle for a moment, because memtables are full and any of them may be ahead in the queue. */
+    void expediteFlushes() {
+        expeditedFlushEndNanos = System.nanoTime() + EXPEDITED_FLUSH_NANOS;
+    }
+
+    boolean areFlushesUrgent() {
+        return !mayPaceCheckpoints() || System.nanoTime() - expeditedFlushEndNanos < 0;
     }
 
     /** Blocks until {@code checkpoint} is durable or has failed. No checkpoint is paced meanwhile, because it may be ahead in the queue. */
@@ -192,7 +202,13 @@ public final class BackgroundPools implements AutoCloseable {
         return () -> chunkMemory.release(permits);
     }
 
-    private static ExecutorService createBulkPool(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(threadCount, BulkThreads.createFactory(namePrefix));
+    private static ThreadPoolExecutor createBulkPool(String namePrefix, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                BulkThreads.createFactory(namePrefix));
     }
 }

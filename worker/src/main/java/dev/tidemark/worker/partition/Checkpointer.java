@@ -97,6 +97,9 @@ final class Checkpointer {
     /** Starts a checkpoint if one is due. It blocks only if the memtables fill faster than the disk accepts them. */
     void startIfDue(long timestamp, Horizon horizon) {
         boolean isOverLimit = isOverMemoryLimit();
+        if (isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES) {
+            tasks.pools().expediteFlushes();
+        }
         if (committedStageCount >= MAX_UNFLUSHED_STAGES) {
             awaitLastCheckpoint();
         }
@@ -157,7 +160,8 @@ final class Checkpointer {
         List<Manifest.RangeEntry> ranges = stages.listRanges();
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
         lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
-            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries = flushKeyspaces(keyspaces);
+            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries =
+                    tasks.callThrottled(tasks.pools()::areFlushesUrgent, () -> flushKeyspaces(keyspaces));
             Manifest manifest = new Manifest(
                     durableManifest.partition(),
                     timestamp,

@@ -32,9 +32,6 @@ final class DerivedKeyspaceUpdater {
     /** Each failed attempt halves the budgets of the same transaction, up to this, which bounds the work that is wasted. */
     private static final int MAX_BUDGET_DIVISOR = 128;
 
-    /** Writing the tombstone of a row in an index counts as merging this much. */
-    private static final int DELETED_ROW_BYTES = 512;
-
     private final ReplicaTasks tasks;
 
     /** The id of the table of each keyspace that has deferred changes, by the id of that keyspace. */
@@ -113,9 +110,9 @@ final class DerivedKeyspaceUpdater {
     }
 
     private void startDeletionPass(StoredTable table, DerivedKeyspace index, RangeDeletion deletion) {
-        tasks.executeWithOwnedRuns(
+        tasks.executeThrottled(
                 tasks.pools().getDeletionPool(),
-                () -> createBuilder(table, index).finishDeletion(deletion, tasks.createPacer(DELETED_ROW_BYTES)));
+                () -> createBuilder(table, index).finishDeletion(deletion));
     }
 
     /** Defers the change if {@code runs} is null. */

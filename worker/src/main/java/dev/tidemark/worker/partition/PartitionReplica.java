@@ -265,9 +265,6 @@ public final class PartitionReplica implements AutoCloseable {
                 return;
             }
             tables.getKeyspaces().forEach((id, keyspace) -> {
-                if (keyspace.needsUnpacedMerges()) {
-                    tasks.pools().mergePacer.suspend();
-                }
                 Keyspace.Compaction compaction = keyspace.planCompaction(tables.getHorizon(id, horizon));
                 if (compaction != null) {
                     tasks.executeMerge(compaction);

@@ -2,8 +2,10 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.worker.store.BackgroundThrottle;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.DiskFullException;
+import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
 import java.util.concurrent.Callable;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplicaTasks(
         RunDirectory directory, BackgroundPools pools, CompletableFuture<String> failure, AtomicBoolean isOutOfSpace) {
-    private static final int PACING_INTERVAL_BYTES = 256 << 10;
 
     /** Runs {@code task} on {@code pool}. The result fails if the replica is closed or has failed. */
     <T> CompletableFuture<T> submitTask(Executor pool, Callable<T> task) {
@@ -38,21 +40,27 @@ record ReplicaTasks(
         submitTask(pool, directory.tryPinOwnedRuns(), Executors.callable(task));
     }
 
-    void executeMerge(Keyspace.Compaction merge) {
-        executeWithOwnedRuns(pools.getMergePool(merge.inputBytes()), () -> merge.run(pools.mergePacer::pause));
+    /** Like {@link #executeWithOwnedRuns}, for a {@code task} that no statement waits for. */
+    void executeThrottled(Executor pool, Runnable task) {
+        executeWithOwnedRuns(
+                pool,
+                () -> callThrottled(() -> false, () -> {
+                    task.run();
+                    return true;
+                }));
     }
 
-    /** Returns what a background scan calls for each entry, which counts as merging {@code entryBytes}. It blocks only under foreground load. */
-    Runnable createPacer(int entryBytes) {
-        int[] unreportedBytes = {0};
-        return () -> {
-            unreportedBytes[0] += entryBytes;
-            if (unreportedBytes[0] >= PACING_INTERVAL_BYTES) {
-                directory.checkOpen();
-                pools.paceUnderLoad(unreportedBytes[0]);
-                unreportedBytes[0] = 0;
-            }
-        };
+    /** Calls {@code action} within the limit of the {@link BackgroundThrottle}, except while {@code isUrgent} or while disk space is low. */
+    <T, X extends Throwable> T callThrottled(BooleanSupplier isUrgent, ScopedValue.CallableOp<T, X> action) throws X {
+        return pools.throttle.callThrottled(
+                () -> isUrgent.getAsBoolean()
+                        || directory.isClosed()
+                        || directory.getSpace().getPressure() != DiskSpace.Pressure.NONE,
+                action);
+    }
+
+    void executeMerge(Keyspace.Compaction merge) {
+        executeThrottled(pools.getMergePool(merge.inputBytes()), merge::run);
     }
 
     private <T> CompletableFuture<T> submitTask(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {

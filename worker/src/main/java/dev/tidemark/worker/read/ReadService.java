@@ -69,7 +69,7 @@ public final class ReadService implements AutoCloseable {
     private final ExecutorService lookUpPool;
     private final ExecutorService scanPool;
     private final ResizablePool writeScanPool;
-    private final LongAdder inlineReadCount = new LongAdder();
+    private final LongAdder smallReadCount = new LongAdder();
     private final ResponseBudget<WorkerProtocol.ReadResponse> responseBudget;
     private final Counter readCounter;
     private final Counter scannedRowCounter;
@@ -232,7 +232,7 @@ public final class ReadService implements AutoCloseable {
      */
     public boolean sampleLoad() {
         pageFaults.takeSample();
-        boolean hasForegroundLoad = inlineReadCount.sumThenReset() >= MIN_FOREGROUND_READ_COUNT;
+        boolean hasForegroundLoad = smallReadCount.sumThenReset() >= MIN_FOREGROUND_READ_COUNT;
         writeScanPool.setLimited(hasForegroundLoad);
         return hasForegroundLoad;
     }
@@ -258,7 +258,7 @@ public final class ReadService implements AutoCloseable {
         boolean mayContinue;
         try {
             if (startsInline && execution.runInlineSlice(INLINE_SLICE_NANOS)) {
-                inlineReadCount.increment();
+                smallReadCount.increment();
                 completeOrRepeatRead(request, execution, response);
                 return;
             }
@@ -272,6 +272,7 @@ public final class ReadService implements AutoCloseable {
                         || request.afterTimestamp() != null
                         || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
         if (isLookUp) {
+            smallReadCount.increment();
             enqueueRequest(lookUpPool, startReadTimeout(), response, () -> {
                 queued.runTimeSlice(PAGE_SLICE_NANOS);
                 completeOrRepeatRead(request, queued, response);

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import com.google.common.primitives.Ints;
 import dev.tidemark.core.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,8 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keyspace {
     private static final int MAX_STORED_LAYER_COUNT = 256;
-    private static final int MAX_PACED_LAYER_COUNT = 12;
+    private static final int MAX_DEFERRED_LAYER_COUNT = 12;
+
+    /** The tiers of a large keyspace have about this many layers when no merge is due. */
+    private static final int NORMAL_LAYER_COUNT = 10;
     /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
     private static final long MAX_SMALL_OUTPUT_BYTES = 1 << 20;
 
@@ -50,10 +52,9 @@ public final class Keyspace {
     private final DeletedRanges deletedTails = new DeletedRanges(true);
 
     /** A merge of layers that hold {@code inputBytes}. */
-    public record Compaction(long inputBytes, Consumer<IntConsumer> task) {
-        /** Runs the merge. It regularly reports its progress in bytes to {@code pacer}, which may block. */
-        public void run(IntConsumer pacer) {
-            task.accept(pacer);
+    public record Compaction(long inputBytes, Runnable task) {
+        public void run() {
+            task.run();
         }
     }
 
@@ -322,7 +323,7 @@ public final class Keyspace {
 
     /** Writes {@code sealed} to a run, which replaces it. The result stays readable while the caller holds its pin. */
     public RunLayer flushMemtable(Memtable sealed, Horizon horizon) {
-        RunLayer result = new LayerMerger(directory, options, limitHorizon(horizon), deletions, _ -> {})
+        RunLayer result = new LayerMerger(directory, options, limitHorizon(horizon), deletions)
                 .mergeLayers(List.of(sealed), false);
         replaceLayers(List.of(sealed), result);
         return result;
@@ -357,9 +358,14 @@ public final class Keyspace {
         return planMerge(remaining, coverage.since() != Coverage.NONE, horizon);
     }
 
-    /** Returns whether reads visit so many layers that merges should run at full speed. */
-    public boolean needsUnpacedMerges() {
-        return hasMoreLayersThan(MAX_PACED_LAYER_COUNT);
+    /** Returns how far the merges or the passes of range deletions are behind, for {@link BackgroundThrottle#updateLimit}. */
+    public int getBacklogLevel() {
+        return options.isTimeOrdered() || dropped
+                ? 0
+                : Ints.max(
+                        0,
+                        getStoredLayers().size() - NORMAL_LAYER_COUNT,
+                        deletions.listUnfinished().size() - 1);
     }
 
     /** Returns whether layers have been added so much faster than they are merged that writes should wait. */
@@ -441,7 +447,8 @@ public final class Keyspace {
                         || !purged.isEmpty()
                         || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
         if (directory.tryClaimSpace(
-                outputBytes, freesSpace || needsUnpacedMerges() || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
+                outputBytes,
+                freesSpace || hasMoreLayersThan(MAX_DEFERRED_LAYER_COUNT) || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
             return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
         }
         // A merge of newer layers may fit.
@@ -471,7 +478,7 @@ public final class Keyspace {
 
     private Compaction createSummaryBuild(LayerSummary target, List<Layer> inputs) {
         RetainedLayers retained = Objects.requireNonNull(retainLayers());
-        return new Compaction(0, _ -> {
+        return new Compaction(0, () -> {
             try (retained) {
                 target.buildSums(inputs, options.kind());
             }
@@ -500,13 +507,12 @@ public final class Keyspace {
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
                 .toList();
-        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), pacer -> {
+        return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
             try {
                 if (!dropped) {
                     replaceLayers(
                             inputs,
-                            new LayerMerger(directory, options, horizon, applied, pacer)
-                                    .mergeLayers(inputs, includesOldest));
+                            new LayerMerger(directory, options, horizon, applied).mergeLayers(inputs, includesOldest));
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);

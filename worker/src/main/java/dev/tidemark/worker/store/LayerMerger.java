@@ -1,16 +1,13 @@
 package dev.tidemark.worker.store;
 
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites adjacent layers as one, without the versions that its horizon allows it to discard. */
 final class LayerMerger {
-    private static final int PROGRESS_INTERVAL_BYTES = 256 << 10;
 
     private final RunDirectory directory;
     private final KeyspaceOptions options;
-    private final IntConsumer pacer;
     private final long since;
     private final long expiryTimestamp;
     /** Whether versions at or before {@link #since} are stored with timestamp 0, which takes one byte. */
@@ -19,16 +16,8 @@ final class LayerMerger {
     /** The range deletions up to {@link #since}. */
     private final @Nullable DeletionMask mask;
 
-    private int unreportedBytes;
-
-    LayerMerger(
-            RunDirectory directory,
-            KeyspaceOptions options,
-            Horizon horizon,
-            RangeDeletions deletions,
-            IntConsumer pacer) {
+    LayerMerger(RunDirectory directory, KeyspaceOptions options, Horizon horizon, RangeDeletions deletions) {
         this.mask = DeletionMask.create(deletions, horizon.since(), null);
-        this.pacer = pacer;
         this.directory = directory;
         this.options = options;
         this.since = horizon.since();
@@ -89,18 +78,9 @@ final class LayerMerger {
                 completedKey.copyFrom(versions);
             }
             do {
-                recordProgress(versions);
+                directory.checkOpen();
                 found = versions.next();
             } while (found && isLastVisible && completedKey.matchesKey(versions));
-        }
-    }
-
-    private void recordProgress(Cursor entry) {
-        unreportedBytes += MergePacer.ENTRY_OVERHEAD_BYTES + entry.keyLength + entry.valueLength;
-        if (unreportedBytes >= PROGRESS_INTERVAL_BYTES) {
-            directory.checkOpen();
-            pacer.accept(unreportedBytes);
-            unreportedBytes = 0;
         }
     }
 

@@ -22,6 +22,7 @@ final class RunCursor extends Cursor {
     private final int blockCount;
     private int block = -1;
     private int ascendingBlockCount;
+    private int loadedBlockCount;
     private int blockLength;
     private int position;
     private boolean hasEntry;
@@ -194,6 +195,9 @@ final class RunCursor extends Cursor {
         if (newBlock != block || value == NO_BYTES) {
             boolean isNearby = newBlock > block && newBlock - block <= MAX_SCAN_GAP_BLOCKS;
             ascendingBlockCount = isNearby ? ascendingBlockCount + 1 : 0;
+            if (++loadedBlockCount % BackgroundThrottle.BLOCKS_PER_CHECK == 0) {
+                BackgroundThrottle.pauseIfDue();
+            }
             blockLength = run.getBlockLength(newBlock);
             if (blockLength <= MAX_COPIED_BLOCK_BYTES) {
                 mappedBlock = null;

@@ -232,6 +232,10 @@ public final class RunDirectory implements AutoCloseable {
         space.releaseClaim(claimedBytes.getAndSet(0));
     }
 
+    public boolean isClosed() {
+        return closed;
+    }
+
     /** Throws {@link CancellationException} if the directory is closing. Long tasks call it regularly. */
     public void checkOpen() {
         if (closed) {

@@ -156,6 +156,9 @@ final class RunWriter implements AutoCloseable {
         buffer.writeFixedInt(Checksums.compute(buffer.getArray(), blockStart, buffer.getLength() - blockStart));
         writeAlignedBytes();
         blockStart = buffer.getLength();
+        if (blockCount % BackgroundThrottle.BLOCKS_PER_CHECK == 0) {
+            BackgroundThrottle.pauseIfDue();
+        }
     }
 
     /** Writes the start of the buffer in whole units, and keeps the rest. The channel stages each in a cached direct buffer of its size. */

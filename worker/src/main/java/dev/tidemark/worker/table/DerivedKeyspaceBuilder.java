@@ -96,15 +96,14 @@ public final class DerivedKeyspaceBuilder {
         finishLayer(target.getKeyspace()::finishCatchUp);
     }
 
-    /** Adds the tombstones of the unfinished {@code deletion}. It calls {@code pacer} for each row that it reads. */
-    public void finishDeletion(RangeDeletion deletion, Runnable pacer) {
+    /** Adds the tombstones of the unfinished {@code deletion}. */
+    public void finishDeletion(RangeDeletion deletion) {
         isCatchUp = true;
         if (target.getKeyspace().getCoverage().isAbandoned()) {
             return;
         }
         try (RangeRows rows = new RangeRows(table, deletion, deletion.timestamp() - 1)) {
             rows.scanRows(new byte[0], (_, row) -> {
-                pacer.run();
                 if (row != null) {
                     addUpdate(row, -1);
                 }

@@ -81,6 +81,7 @@ public final class RangeRows implements AutoCloseable {
         for (boolean found = entry.seek(start.getArray());
                 found && entry.compareKey(bounds.maxKey().getArray()) <= 0;
                 found = entry.next()) {
+            rows.directory().checkOpen();
             byte[] key = entry.copyKey();
             if (!visitor.visitKey(
                     key, !entry.isTombstone() && matcher.matchesValue(entry) ? entry.copyValue() : null)) {
@@ -90,18 +91,16 @@ public final class RangeRows implements AutoCloseable {
         return null;
     }
 
-    /** Counts the rows in the range. With an index and no filter, that includes any outside the bounds of the primary keys. It calls {@code pacer} for each entry. */
-    public long countRows(Runnable pacer) {
+    /** Counts the rows in the range. With an index and no filter, that includes any outside the bounds of the primary keys. */
+    public long countRows() {
         long[] rowCount = {0};
         if (sourceLayers == null || !deletion.range().filters().isEmpty()) {
             scanRows(new byte[0], (_, row) -> {
-                pacer.run();
                 rowCount[0] += row == null ? 0 : 1;
                 return true;
             });
         } else {
             scanSource(entry -> {
-                pacer.run();
                 rowCount[0] += entry.isTombstone() ? 0 : 1;
                 return true;
             });
@@ -149,6 +148,7 @@ public final class RangeRows implements AutoCloseable {
             Cursor entry =
                     scan.startRange(deletion.range().lower(), deletion.range().upper());
             while (entry != null && visitor.test(entry)) {
+                rows.directory().checkOpen();
                 entry = scan.next();
             }
         }

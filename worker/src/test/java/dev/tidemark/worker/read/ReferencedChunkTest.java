@@ -98,7 +98,7 @@ class ReferencedChunkTest {
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         Horizon horizon = new Horizon(since, 0, 0);
         rows.flushMemtable((Memtable) rows.sealMemtable().getFirst(), horizon);
-        rows.planCompaction(horizon).run(_ -> {});
+        rows.planCompaction(horizon).run();
         commitStage();
 
         assertFirstHalfIsDeleted();

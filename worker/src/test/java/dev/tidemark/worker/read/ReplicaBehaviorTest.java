@@ -134,7 +134,7 @@ class ReplicaBehaviorTest {
         }
         Keyspace history =
                 replica.getReplica().resolveTable(ITEMS_ID).getHistory().keyspace();
-        history.planCompaction(Horizon.INITIAL).run(_ -> {});
+        history.planCompaction(Horizon.INITIAL).run();
         assertThat(history.getLayers()).hasSizeLessThanOrEqualTo(3);
         WorkerProtocol.Rows page = replica.readPage(
                 ReadSpec.of(ITEMS_ID, KeyCondition.ALL), Bytes.EMPTY, before, log.getLastTimestamp(), true);
@@ -184,7 +184,7 @@ class ReplicaBehaviorTest {
         replica.getReplica().runMaintenance();
 
         assertThatNoException().isThrownBy(() -> inputs.forEach(Run::verifyBlocks));
-        merge.run(_ -> {});
+        merge.run();
         waitUntilEmpty();
     }
 
@@ -200,7 +200,7 @@ class ReplicaBehaviorTest {
         Keyspace rows = replica.getReplica().resolveTable(ITEMS_ID).getKeyspace();
         assertThat(rows.planCompaction(Horizon.INITIAL)).isNull();
 
-        rows.planCompaction(new Horizon(timestamp, 0, 0)).run(_ -> {});
+        rows.planCompaction(new Horizon(timestamp, 0, 0)).run();
 
         assertThat(rows.getLayers().stream().mapToLong(Layer::getEntryCount).sum())
                 .isEqualTo(ROW_COUNT);

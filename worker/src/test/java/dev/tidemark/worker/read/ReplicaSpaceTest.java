@@ -90,13 +90,13 @@ class ReplicaSpaceTest {
         replica.getVolume().setFreeBytes(TestVolume.UNLIMITED_BYTES);
         Keyspace.Compaction merge = getRows().planCompaction(horizon);
         replica.getVolume().setFreeBytes(1 << 20);
-        merge.run(_ -> {});
+        merge.run();
         assertThat(replica.getVolume().getUsedBytes()).isEqualTo(usedBytes);
         assertThat(replica.getReplica().getFailure()).isNotDone();
 
         // This is less than the inputs take, and below the watermark of growth.
         replica.getVolume().setFreeBytes(usedBytes * 9 / 10);
-        getRows().planCompaction(horizon).run(_ -> {});
+        getRows().planCompaction(horizon).run();
         assertThat(countStoredEntries()).isEqualTo(ROW_COUNT / 2);
     }
 

@@ -139,7 +139,7 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
         for (Keyspace keyspace : replica.getKeyspaces()) {
             Stream.generate(() -> keyspace.planCompaction(horizon))
                     .takeWhile(Objects::nonNull)
-                    .forEach(merge -> merge.run(_ -> {}));
+                    .forEach(Keyspace.Compaction::run);
         }
         // The check of a staged commit owns the layers that it compares, which may be inputs of these merges.
         Conditions.waitUntil(() -> !replica.getDirectory().hasOwningTasks());

@@ -244,7 +244,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
             for (Keyspace keyspace : replica.getKeyspaces()) {
                 Stream.generate(() -> keyspace.planCompaction(horizon))
                         .takeWhile(Objects::nonNull)
-                        .forEach(merge -> merge.run(_ -> {}));
+                        .forEach(Keyspace.Compaction::run);
             }
             replica.getDirectory().deleteUnpinnedRuns();
         }

@@ -132,14 +132,12 @@ class KeyspaceTest {
                 .newest();
 
         try (RunDirectory.Pin _ = directory.tryPinOwnedRuns()) {
-            keyspace.planCompaction(Horizon.INITIAL).run(_ -> {
-                if (!other.isDropped()) {
-                    other.drop();
-                    directory.scheduleDeletion(directory.drainGarbage());
-                }
-            });
+            Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
+            other.drop();
+            directory.scheduleDeletion(directory.drainGarbage());
             directory.deleteUnpinnedRuns();
             assertThat(directory.findRun(otherRun.getId())).isNull();
+            merge.run();
         }
         assertThat(countRows()).isEqualTo(8_000);
     }
@@ -229,7 +227,7 @@ class KeyspaceTest {
         }
         Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
         if (merge != null) {
-            merge.run(_ -> {});
+            merge.run();
         }
         return keyspace.getLayers().size() - 1;
     }

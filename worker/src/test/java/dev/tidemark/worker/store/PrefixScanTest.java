@@ -124,7 +124,7 @@ class PrefixScanTest {
             for (int count = 0; count < 20; count++) {
                 checkScan(keyspace, timestamp);
             }
-            keyspace.planCompaction(Horizon.INITIAL).run(_ -> {});
+            keyspace.planCompaction(Horizon.INITIAL).run();
             // The run is mapped, so a scan that reads it would now find it damaged.
             Run run = keyspace.getLayers().getLast().getRuns().getFirst();
             Files.write(directory.getFile(run.getId()), new byte[(int) run.getByteCount()]);
@@ -142,7 +142,7 @@ class PrefixScanTest {
 
     private static void runTasks(List<Keyspace.Compaction> tasks) {
         tasks.removeIf(task -> task == null);
-        tasks.forEach(task -> task.run(_ -> {}));
+        tasks.forEach(Keyspace.Compaction::run);
         tasks.clear();
     }
 

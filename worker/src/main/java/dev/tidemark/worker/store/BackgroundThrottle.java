@@ -1,0 +1,92 @@
+package dev.tidemark.worker.store;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Limits the work of a worker that no statement waits for. While small statements are running, all such tasks together get a fixed share of the
+ * processors, which doubles with each level of backlog. A thread priority does not suffice, because the tasks also compete for caches, memory
+ * bandwidth, hyperthreads and the disk. Elapsed time is charged, so a task that waits for a processor or for the disk yields more.
+ *
+ * <p>Every long task reads or writes runs, and pauses between their blocks. Any thread may use it. See journal/background-throttle.md.
+ */
+public final class BackgroundThrottle {
+    /** A task calls {@link #pauseIfDue} once for this many blocks, which take about 50 µs. */
+    static final int BLOCKS_PER_CHECK = 16;
+
+    private static final double PROCESSOR_SHARE = 1.0 / Integer.getInteger("tidemark.share", 32);
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** A longer slice was a stall of the process or of the disk, which must not stop all tasks for a multiple of its duration. */
+    private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A pause notices within this time that its task has become urgent. */
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final ScopedValue<Task> CURRENT_TASK = ScopedValue.newInstance();
+
+    private final int processorCount;
+
+    /** The time at which the share covers all slices so far. */
+    private final AtomicLong nextSliceNanos = new AtomicLong(System.nanoTime());
+
+    /** The number of processors that the tasks may use. */
+    private volatile double processorLimit = Double.POSITIVE_INFINITY;
+
+    public BackgroundThrottle(int processorCount) {
+        this.processorCount = processorCount;
+    }
+
+    /** Sets the share. Without {@code hasForegroundLoad} there is no limit. */
+    public void updateLimit(boolean hasForegroundLoad, int backlogLevel) {
+        double limit = Math.scalb(PROCESSOR_SHARE * processorCount, backlogLevel);
+        processorLimit = hasForegroundLoad && limit < processorCount ? limit : Double.POSITIVE_INFINITY;
+    }
+
+    /** Calls {@code action} on this thread within the limit. It never pauses while {@code isUrgent}. */
+    public <T, X extends Throwable> T callThrottled(BooleanSupplier isUrgent, ScopedValue.CallableOp<T, X> action)
+            throws X {
+        return ScopedValue.where(CURRENT_TASK, new Task(isUrgent)).call(action);
+    }
+
+    /** Blocks if the calling thread is in {@link #callThrottled} and has used up its slice. It must then hold no lock. */
+    static void pauseIfDue() {
+        if (CURRENT_TASK.isBound()) {
+            CURRENT_TASK.get().pauseIfDue();
+        }
+    }
+
+    private final class Task {
+        private final BooleanSupplier isUrgent;
+        private long sliceStartNanos = System.nanoTime();
+
+        Task(BooleanSupplier isUrgent) {
+            this.isUrgent = isUrgent;
+        }
+
+        void pauseIfDue() {
+            long startNanos = sliceStartNanos;
+            long elapsedNanos = System.nanoTime() - startNanos;
+            if (elapsedNanos < SLICE_NANOS) {
+                return;
+            }
+            if (mayPause()) {
+                long costNanos = (long) (Math.min(elapsedNanos, MAX_CHARGED_NANOS) / processorLimit);
+                long endNanos =
+                        nextSliceNanos.updateAndGet(next -> (next - startNanos > 0 ? next : startNanos) + costNanos);
+                for (long nanos = endNanos - System.nanoTime();
+                        nanos > 0 && mayPause();
+                        nanos = endNanos - System.nanoTime()) {
+                    LockSupport.parkNanos(Math.min(nanos, POLL_NANOS));
+                }
+            }
+            sliceStartNanos = System.nanoTime();
+        }
+
+        private boolean mayPause() {
+            return processorLimit != Double.POSITIVE_INFINITY && !isUrgent.getAsBoolean();
+        }
+    }
+}
