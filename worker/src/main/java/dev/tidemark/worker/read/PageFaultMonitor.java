@@ -17,6 +17,10 @@ final class PageFaultMonitor {
     private static final int MAJOR_FAULT_FIELD = 9;
 
     private static final int MIN_FAULTS_PER_SAMPLE = 4;
+
+    /** A hand-off to a pool takes about a fiftieth of the time of a slow fault, and rarer faults do not reach the 99th percentile. */
+    private static final int MAX_READS_PER_FAULT = 50;
+
     private static final int QUIET_SAMPLE_COUNT = 20;
 
     private final LongSupplier faultCounter;
@@ -39,10 +43,11 @@ final class PageFaultMonitor {
         }
     }
 
-    /** One thread calls it about ten times per second. */
-    void takeSample() {
+    /** One thread calls it about ten times per second, with the number of small reads since its last call. */
+    void takeSample(long readCount) {
         long faultCount = faultCounter.getAsLong();
-        boolean isFaulting = faultCount - previousFaultCount >= MIN_FAULTS_PER_SAMPLE;
+        boolean isFaulting =
+                faultCount - previousFaultCount >= Math.max(MIN_FAULTS_PER_SAMPLE, readCount / MAX_READS_PER_FAULT);
         remainingSampleCount = isFaulting ? QUIET_SAMPLE_COUNT : Math.max(0, remainingSampleCount - 1);
         previousFaultCount = faultCount;
     }

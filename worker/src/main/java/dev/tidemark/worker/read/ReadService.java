@@ -231,8 +231,9 @@ public final class ReadService implements AutoCloseable {
      * @return whether small reads are frequent
      */
     public boolean sampleLoad() {
-        pageFaults.takeSample();
-        boolean hasForegroundLoad = smallReadCount.sumThenReset() >= MIN_FOREGROUND_READ_COUNT;
+        long readCount = smallReadCount.sumThenReset();
+        pageFaults.takeSample(readCount);
+        boolean hasForegroundLoad = readCount >= MIN_FOREGROUND_READ_COUNT;
         writeScanPool.setLimited(hasForegroundLoad);
         return hasForegroundLoad;
     }

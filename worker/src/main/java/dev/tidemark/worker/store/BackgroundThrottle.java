@@ -16,7 +16,7 @@ public final class BackgroundThrottle {
     /** A task calls {@link #pauseIfDue} once for this many blocks, which take about 50 µs. */
     static final int BLOCKS_PER_CHECK = 16;
 
-    private static final double PROCESSOR_SHARE = 1.0 / Integer.getInteger("tidemark.share", 32);
+    private static final double PROCESSOR_SHARE = 1.0 / 32;
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** A longer slice was a stall of the process or of the disk, which must not stop all tasks for a multiple of its duration. */
@@ -79,7 +79,7 @@ public final class BackgroundThrottle {
                 for (long nanos = endNanos - System.nanoTime();
                         nanos > 0 && mayPause();
                         nanos = endNanos - System.nanoTime()) {
-                    LockSupport.parkNanos(Math.min(nanos, POLL_NANOS));
+                    LockSupport.parkNanos(BackgroundThrottle.this, Math.min(nanos, POLL_NANOS));
                 }
             }
             sliceStartNanos = System.nanoTime();

@@ -97,26 +97,16 @@ final class DeletionMask {
         return rows;
     }
 
-    private final class MaskedCursor extends Cursor {
+    private final class MaskedCursor extends AdapterCursor {
         private final Layer layer;
-        private final Cursor input;
 
         MaskedCursor(Layer layer, Cursor input) {
+            super(input);
             this.layer = layer;
-            this.input = input;
         }
 
         @Override
-        boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
-            return input.seek(targetKey, targetLength, targetTimestamp) && loadEntry();
-        }
-
-        @Override
-        public boolean next() {
-            return input.next() && loadEntry();
-        }
-
-        private boolean loadEntry() {
+        boolean loadEntry() {
             setEntry(input);
             if (isDeleted(layer, input)) {
                 setValue(null);

@@ -78,26 +78,16 @@ public record DeltaLayer(List<Run> runs, KeyspaceOptions options, long timestamp
     }
 
     /** Ends its input at the first entry of another key. */
-    private static final class SingleKeyCursor extends Cursor {
-        private final Cursor input;
+    private static final class SingleKeyCursor extends AdapterCursor {
         private final byte[] selectedKey;
 
         SingleKeyCursor(Cursor input, byte[] selectedKey) {
-            this.input = input;
+            super(input);
             this.selectedKey = selectedKey;
         }
 
         @Override
-        boolean seek(byte[] targetKey, int targetLength, long targetTimestamp) {
-            return input.seek(targetKey, targetLength, targetTimestamp) && loadEntry();
-        }
-
-        @Override
-        public boolean next() {
-            return input.next() && loadEntry();
-        }
-
-        private boolean loadEntry() {
+        boolean loadEntry() {
             setEntry(input);
             return compareKey(selectedKey) == 0;
         }

@@ -4,12 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Prefixes each key of its input with the one timestamp that they share, as the keys of a time-ordered keyspace are. */
-final class TimeOrderedCursor extends Cursor {
-    private final Cursor input;
+final class TimeOrderedCursor extends AdapterCursor {
     private final long prefix;
 
     TimeOrderedCursor(Cursor input, long prefix) {
-        this.input = input;
+        super(input);
         this.prefix = prefix;
         this.key = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
     }
@@ -20,15 +19,11 @@ final class TimeOrderedCursor extends Cursor {
         byte[] suffix = comparison == 0 && targetLength > Long.BYTES
                 ? Arrays.copyOfRange(targetKey, Long.BYTES, targetLength)
                 : NO_BYTES;
-        return comparison <= 0 && input.seek(suffix, suffix.length, targetTimestamp) && loadEntry();
+        return comparison <= 0 && super.seek(suffix, suffix.length, targetTimestamp);
     }
 
     @Override
-    public boolean next() {
-        return input.next() && loadEntry();
-    }
-
-    private boolean loadEntry() {
+    boolean loadEntry() {
         byte[] prefixedKey = Keys.ensureCapacity(key, Long.BYTES + input.keyLength);
         System.arraycopy(input.key, 0, prefixedKey, Long.BYTES, input.keyLength);
         setEntry(input);

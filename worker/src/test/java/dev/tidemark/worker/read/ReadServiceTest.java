@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,31 @@ class ReadServiceTest {
             reads.sampleLoad();
         }
         assertThat(isReadInline(condition)).isTrue();
+    }
+
+    @Test
+    void lookUpsStayInlineWhileFewOfThemFault() {
+        var condition = new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KEY));
+        for (int count = 0; count < 1_000; count++) {
+            isReadInline(condition);
+        }
+        faultCount.addAndGet(10);
+        reads.sampleLoad();
+
+        // A cold read can exceed its slice.
+        assertThat(IntStream.range(0, 100).anyMatch(_ -> isReadInline(condition)))
+                .isTrue();
+    }
+
+    @Test
+    void lookUpsInThePoolCountAsForegroundLoad() {
+        var condition = new KeyCondition.Equal(List.of(TestSchema.ID), Set.of(KEY));
+        faultCount.addAndGet(100);
+        assertThat(reads.sampleLoad()).isFalse();
+        for (int count = 0; count < 100; count++) {
+            assertThat(isReadInline(condition)).isFalse();
+        }
+        assertThat(reads.sampleLoad()).isTrue();
     }
 
     @Test
