@@ -25,7 +25,7 @@ class AtomicModeTest extends GatewayFixture {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"UPDATE t SET v = 998|22012", "SELEC|42601", "CREATE TABLE u (id int)|25001"})
+            value = {"UPDATE t SET v = 998|22012", "SELEC|42601"})
     void writesNothingAfterError(String failing, String code) {
         assertThat(client.runPipeline(formatUpdate(1), formatInsert(2), failing, formatUpdate(3)))
                 .isEqualTo("C(UPDATE 1) C(INSERT 0 1) E(" + code + ") Z(I)");
@@ -117,9 +117,8 @@ class AtomicModeTest extends GatewayFixture {
     }
 
     @Test
-    void runsDdlOnlyByItself() {
-        assertThat(client.runPipeline("CREATE TABLE u (id int)", formatUpdate(1)))
-                .isEqualTo("E(25001) Z(I)");
+    void commitsSingleDdlStatementWithoutTransaction() {
         assertThat(client.runPipeline("CREATE TABLE u (id int)")).isEqualTo("C(CREATE TABLE) Z(I)");
+        assertThat(coordinator.bufferCount).hasValue(0);
     }
 }

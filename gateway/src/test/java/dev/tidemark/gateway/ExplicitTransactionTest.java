@@ -27,8 +27,8 @@ class ExplicitTransactionTest extends GatewayFixture {
     }
 
     @Test
-    void refusesDdl() {
-        assertThat(client.runQuery("BEGIN; CREATE TABLE u (id int)")).isEqualTo("C(BEGIN) E(25001) Z(E)");
+    void refusesDdlThatDerivesRows() {
+        assertThat(client.runQuery("BEGIN; CREATE TABLE u AS TABLE t")).isEqualTo("C(BEGIN) E(25001) Z(E)");
     }
 
     @Test

@@ -53,6 +53,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +239,16 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
             long key, StatementResult result, @Nullable TransactionId id) {}
 
     private final class FakeTransaction implements Transaction {
+        @Override
+        public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
+            return false;
+        }
+
+        @Override
+        public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
+            throw SqlException.createUnsupported("DDL in a transaction of the fake coordinator");
+        }
+
         private final TransactionOptions options;
         private final List<Evaluated> evaluated = new ArrayList<>();
         private long readTimestamp;

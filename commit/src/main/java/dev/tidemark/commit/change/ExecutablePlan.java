@@ -8,6 +8,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.operator.DataflowPlan;
+import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -46,13 +47,16 @@ public final class ExecutablePlan {
     private final boolean pointAccess;
     private final @Nullable KeyQuery keyQuery;
     private final long heapBytes;
+    private final @Nullable Catalog privateCatalog;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
         this.plan = plan;
         Catalog readCatalog = PlanFootprint.restrictCatalog(catalog, plan.source());
-        heapBytes = PlanFootprint.estimateHeapBytes(plan.source());
+        privateCatalog = catalog.isPrivate() ? catalog : null;
+        heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
+                + (catalog.isPrivate() ? PlanFootprint.estimateCopyBytes(catalog) : 0);
         dataflow = plan instanceof StatementPlan.Write
                 ? DataflowPlan.compileWrite(plan.source(), readCatalog)
                 : DataflowPlan.compile(plan.source(), readCatalog);
@@ -103,6 +107,17 @@ public final class ExecutablePlan {
 
     public DataflowPlan getDataflow() {
         return dataflow;
+    }
+
+    /** Returns {@code source}, which has the tables of {@code stored}, with those that this plan expects. */
+    public DataSource adaptSource(DataSource source, Catalog stored) {
+        return findUncommittedSchema(stored) instanceof UncommittedSchema schema ? schema.adaptSource(source) : source;
+    }
+
+    /** Returns null if the plan is one of a shared catalog. */
+    @Nullable
+    UncommittedSchema findUncommittedSchema(Catalog stored) {
+        return privateCatalog == null ? null : new UncommittedSchema(privateCatalog, stored);
     }
 
     /** Returns the table that the statement writes, or null for a query. */

@@ -35,6 +35,7 @@ public final class LiveStatement implements AutoCloseable {
     private ChangeListener listener = ChangeListener.NONE;
     private @Nullable List<ReadSpec> initialReads;
     private @Nullable ReceivedResult received;
+    private @Nullable UncommittedSchema schema;
     private @Nullable ReferenceRules referenceRules;
 
     /** Present while a statement with {@link #referenceRules} is hydrated. */
@@ -259,7 +260,7 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns the key and index reads that every evaluation makes. */
     public List<ReadSpec> getInitialReads() {
         if (initialReads == null) {
-            initialReads = readsTables()
+            initialReads = readsTables() && schema == null
                     ? Objects.requireNonNull(plan).getDataflow().getInitialReads(getContext())
                     : List.of();
         }
@@ -268,7 +269,17 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */
     void setSource(DataSource newSource) {
-        inputs.setSource(newSource);
+        inputs.setSource(schema == null ? newSource : schema.adaptSource(newSource));
+    }
+
+    /** Sets the catalog whose tables the source has, and the updates belong to. */
+    void setStoredCatalog(Catalog catalog) {
+        schema = plan == null ? null : plan.findUncommittedSchema(catalog);
+    }
+
+    /** Returns whether other nodes may lack definitions that the plan depends on. */
+    boolean hasUncommittedSchema() {
+        return schema != null;
     }
 
     public @Nullable TableDefinition getTargetTable() {
@@ -480,7 +491,8 @@ public final class LiveStatement implements AutoCloseable {
         return new EffectBuilder(getTargetTable(), this::addResultRow, this::addTableUpdate);
     }
 
-    private void addTableUpdate(TableUpdate update) {
+    private void addTableUpdate(TableUpdate planned) {
+        TableUpdate update = schema == null ? planned : schema.trimUpdate(planned);
         if (changeSet instanceof ChangeSet.InMemory inMemory) {
             inMemory.addUpdate(update, isCatchingUp() || hasCascades);
         }

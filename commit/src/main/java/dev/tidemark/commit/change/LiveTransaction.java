@@ -74,6 +74,7 @@ public final class LiveTransaction implements AutoCloseable {
         if (statement.readsOverlay()) {
             probeKeysBefore(statements.size());
         }
+        statement.setStoredCatalog(catalog);
         statements.add(statement);
         references.registerLastStatement();
     }
@@ -471,6 +472,7 @@ public final class LiveTransaction implements AutoCloseable {
         ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
         return plan.getWriteStrategy() instanceof WriteStrategy.RowLocal
                 && !plan.callsSleep()
+                && !statement.hasUncommittedSchema()
                 && !plan.isPointAccess()
                 && !mustStaySmall
                 && statements.subList(0, succeededCount).stream().allMatch(LiveStatement::isQuery);

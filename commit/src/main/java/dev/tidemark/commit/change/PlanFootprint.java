@@ -20,7 +20,15 @@ public final class PlanFootprint {
     private static final int EXPRESSION_BYTES = 64;
     private static final int SCANNED_COLUMN_BYTES = 128;
 
+    private static final int CATALOG_ENTRY_BYTES = 48;
+
     private PlanFootprint() {}
+
+    /** Returns the size of a catalog that shares its definitions with another one. */
+    public static long estimateCopyBytes(Catalog catalog) {
+        return (long) CATALOG_ENTRY_BYTES
+                * (catalog.tables().size() + catalog.views().size());
+    }
 
     /** Returns the part of {@code catalog} that {@code plan} reads. Operators that are compiled on first use retain their catalog. */
     static Catalog restrictCatalog(Catalog catalog, Plan plan) {

@@ -184,7 +184,8 @@ final class StreamedQueries {
                     pass.applyUpTo(query.getStatementIndex());
                     DataSource source =
                             pass.createSource(new ValidatedSource(host.getSource(), catalog, query.getReads()));
-                    return query.isAbandoned() || query.advanceTimestamp(source, validatedTimestamp, timestamp, host);
+                    return query.isAbandoned()
+                            || query.advanceTimestamp(source, catalog, validatedTimestamp, timestamp, host);
                 });
             }
         }
@@ -199,7 +200,7 @@ final class StreamedQueries {
             }
             DataSource committed = new ValidatedSource(host.getSource(), catalog, query.getReads());
             DataSource source = new OverlaySource(committed, catalog, timestamp, current, previous);
-            if (!query.isAbandoned() && !query.advanceTimestamp(source, validatedTimestamp, timestamp, host)) {
+            if (!query.isAbandoned() && !query.advanceTimestamp(source, catalog, validatedTimestamp, timestamp, host)) {
                 return false;
             }
         }

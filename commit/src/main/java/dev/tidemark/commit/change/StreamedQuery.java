@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,8 @@ public final class StreamedQuery {
     }
 
     /** Returns whether the result at {@code timestamp} is still that at {@code previousTimestamp}. */
-    boolean advanceTimestamp(DataSource source, long previousTimestamp, long timestamp, TransactionHost host) {
+    boolean advanceTimestamp(
+            DataSource source, Catalog catalog, long previousTimestamp, long timestamp, TransactionHost host) {
         if (statement == null && !reads.hasChanges(source, previousTimestamp, timestamp)) {
             return true;
         }
@@ -112,6 +114,7 @@ public final class StreamedQuery {
         }
         if (statement == null) {
             statement = LiveStatement.create(plan, context, null);
+            statement.setStoredCatalog(catalog);
             statement.setSource(source);
             if (needsDigest()) {
                 statement.setReceived(received);
@@ -131,7 +134,7 @@ public final class StreamedQuery {
             }
             statement.close();
             statement = null;
-            return advanceTimestamp(source, previousTimestamp, timestamp, host);
+            return advanceTimestamp(source, catalog, previousTimestamp, timestamp, host);
         }
         return statement.givesReceivedResult(statement.findDataflowError());
     }

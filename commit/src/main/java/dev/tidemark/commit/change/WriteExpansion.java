@@ -77,8 +77,7 @@ public final class WriteExpansion {
     public static boolean hasChosenKeys(TableDefinition table) {
         return table.kind() != TableKind.ACCUMULATION
                 && table.kind() != TableKind.RESTORING
-                && !(table.kind() == TableKind.BASE
-                        && table.columns().get(table.primaryKey().getFirst()).hidden());
+                && !table.columns().get(table.primaryKey().getFirst()).hidden();
     }
 
     private static @Nullable Row projectUniqueKey(@Nullable Row row, TableDefinition.UniqueConstraint constraint) {

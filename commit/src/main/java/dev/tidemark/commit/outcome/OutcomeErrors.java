@@ -5,6 +5,11 @@ import dev.tidemark.core.SqlState;
 
 /** The errors of a write whose request id cannot commit. Only that of a fence says that nothing was written under the id. */
 public final class OutcomeErrors {
+    public static final SqlError CONCURRENT_SUBMISSION = SqlError.of(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a concurrent submission of the same request id has committed")
+            .withHint("Send the transaction again with the same request id.");
+
     private OutcomeErrors() {}
 
     public static SqlError createFenced(Outcome fence) {

@@ -157,7 +157,7 @@ public final class ClusterRelations {
     }
 
     private List<Row> readUsers(SystemRelations.Request request) {
-        Catalog catalog = users.includeInitialUser(coordinator.refreshCatalog(request.getCancellation()));
+        Catalog catalog = users.includeInitialUser(request.readCatalog(coordinator));
         return catalog.users().keySet().stream()
                 .map(name -> Objects.requireNonNull(users.findUser(catalog, name)))
                 .map(user -> Row.of(

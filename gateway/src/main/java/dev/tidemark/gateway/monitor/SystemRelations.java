@@ -11,6 +11,7 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.binder.SystemCatalog;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The relations that a gateway computes: their definitions for the planner, and their rows. It is immutable once created. */
@@ -33,14 +35,19 @@ public final class SystemRelations {
     private final List<SystemObject> objects = new ArrayList<>();
     private final Map<String, Function<Request, List<Row>>> readers = new HashMap<>();
 
-    /** One read of a relation by a session. {@code roleReader} asks the log leader for the latest catalog. */
+    /** One read of a relation by a session. {@code roleReader} asks the log leader for the latest catalog, and {@code catalogResolver} adds the DDL of the open transaction to one. */
     public record Request(
             Row arguments,
             SessionActivity activity,
             Supplier<UserDefinition.Role> roleReader,
-            SessionSettings settings) {
+            SessionSettings settings,
+            UnaryOperator<Catalog> catalogResolver) {
         UserDefinition.Role readRole() {
             return roleReader.get();
+        }
+
+        Catalog readCatalog(Coordinator coordinator) {
+            return catalogResolver.apply(coordinator.refreshCatalog(getCancellation()));
         }
 
         String getTextArgument() {
@@ -73,8 +80,7 @@ public final class SystemRelations {
                 Suppliers.memoize(() -> new SystemCatalog(relations.getObjects()).describeRelations()))) {
             relations.defineRelation(
                     table.definition(),
-                    request -> table.reader()
-                            .apply(users.includeInitialUser(coordinator.refreshCatalog(request.getCancellation()))));
+                    request -> table.reader().apply(users.includeInitialUser(request.readCatalog(coordinator))));
         }
         PgCatalog.loadDefinitions().forEach(relations::defineObject);
         return relations;

@@ -4,6 +4,8 @@ import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.outcome.OutcomeReplay;
 import dev.tidemark.gateway.outcome.OutcomeStore;
@@ -14,11 +16,15 @@ import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the catalog changes of one DDL statement. The blind writes before it commit with the last change, or not at all. */
 public final class DdlCommitter {
+    private static final long UNDO_TIMEOUT_MILLIS = 10_000;
+
     private final SessionResources resources;
     private final StatementRunner runner;
     private final int statementNumber;
@@ -30,6 +36,14 @@ public final class DdlCommitter {
         if (hasEarlierWrites() && !runner.getTransaction().mayCommitWithDdl()) {
             commitEarlierWrites();
         }
+    }
+
+    /** Returns the cancellation for undoing a change of the catalog, which must also follow a statement that was cancelled. */
+    public static Cancellation startUndoTimeout() {
+        Cancellation cancellation = new Cancellation();
+        CompletableFuture.delayedExecutor(UNDO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "timeout")));
+        return cancellation;
     }
 
     private boolean hasEarlierWrites() {

@@ -39,6 +39,7 @@ final class OpenTransaction extends AdmittedExecution {
     private long planningErrorBytes;
     private long commitTimestamp;
     private @Nullable SqlError fatalError;
+    private @Nullable TransactionCatalog catalog;
 
     private OpenTransaction(SessionResources resources, Transaction transaction) {
         super(resources, transaction);
@@ -186,7 +187,29 @@ final class OpenTransaction extends AdmittedExecution {
         return retainResult(result);
     }
 
+    boolean isResubmission(WriteOptions options) {
+        throwIfFailed();
+        return transaction.isResubmission(options, getCancellation());
+    }
+
+    /** Returns the DDL of the transaction, which the session's statements see from now on. */
+    TransactionCatalog openCatalog(Supplier<TransactionId> internalIds) {
+        if (catalog == null) {
+            catalog = new TransactionCatalog(resources.coordinator(), internalIds);
+            resources.catalog().setEdits(catalog);
+        }
+        return catalog;
+    }
+
+    /** Makes the commit install the DDL. */
+    void markCatalogChanged() {
+        transaction.setCatalogBuilder(Objects.requireNonNull(catalog)::buildCatalog);
+    }
+
     void rollBackTo(int retainedCount) {
+        if (catalog != null) {
+            catalog.rollBackTo(retainedCount);
+        }
         if (retainedCount < bufferedCount) {
             transaction.rollBackTo(retainedCount);
             bufferedCount = retainedCount;
@@ -200,7 +223,11 @@ final class OpenTransaction extends AdmittedExecution {
     @Override
     CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
         throwIfFailed();
-        return recordCommit(super.commit(transactions, unorderedWrites));
+        CommitReport report = super.commit(transactions, unorderedWrites);
+        if (catalog != null) {
+            resources.catalog().setEdits(null);
+        }
+        return recordCommit(report);
     }
 
     boolean mayCommitWithDdl() {
@@ -232,5 +259,9 @@ final class OpenTransaction extends AdmittedExecution {
     void end() {
         transaction.releaseLocks();
         release();
+        if (catalog != null) {
+            resources.catalog().setEdits(null);
+            catalog.removeDrafts();
+        }
     }
 }

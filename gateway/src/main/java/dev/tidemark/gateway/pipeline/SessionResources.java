@@ -25,6 +25,7 @@ public record SessionResources(
         MemoryAccount memory,
         WorkAccount work,
         SessionSettings settings,
+        SessionCatalog catalog,
         SessionActivity activity,
         MessageWriter writer,
         GatewayMetrics metrics,

@@ -144,7 +144,7 @@ final class StatementRunner {
         }
     }
 
-    private WriteOptions createWriteOptions(WriteOptions.Mode mode, boolean hasLaterStatement) {
+    WriteOptions createWriteOptions(WriteOptions.Mode mode, boolean hasLaterStatement) {
         return new WriteOptions(
                 mode, resources.settings().peekRequestId(), unorderedWrites.listWrites(), hasLaterStatement);
     }

@@ -143,7 +143,8 @@ public final class TransactionMachine {
 
         boolean readDependent = kind == StatementKind.READ_DEPENDENT_WRITE;
         if (readDependent && state == State.EXPLICIT && !atomic) {
-            throw createReadDependentRefusal();
+            throw createReadDependentRefusal(
+                    "a read-dependent write (UPDATE, DELETE, INSERT ... SELECT or ON CONFLICT)");
         }
         if (readDependent && state == State.SPLIT && !hasWrites()) {
             // The earlier queries were a transaction of their own, so the write need not validate what they read.
@@ -285,21 +286,36 @@ public final class TransactionMachine {
     }
 
     /**
-     * Runs DDL, which ends the implicit transaction like a read-dependent write.
+     * Returns whether DDL commits by itself, through {@link #runDdl}, and not with other statements.
      *
      * @param isLastInPipeline returns whether the pipeline ends after this statement, and may wait to find out
      */
-    public void runDdl(BooleanSupplier isLastInPipeline, Consumer<DdlCommitter> ddl) {
-        if (state == State.EXPLICIT) {
-            throw SqlError.of(SqlState.ACTIVE_SQL_TRANSACTION, "DDL cannot run inside a transaction block")
-                    .withHint("Turn autocommit on and send the statement without BEGIN.")
-                    .toException();
+    public boolean isDdlStandalone(BooleanSupplier isLastInPipeline) {
+        return state == State.SPLIT
+                || (state == State.ATOMIC
+                        && queue.getSize() == 0
+                        && !runner.hasOpenTransaction()
+                        && isLastInPipeline.getAsBoolean());
+    }
+
+    /** Answers DDL that commits with the rest of the transaction. {@code inputBytes} is the size of its statement. */
+    public void submitDdl(DdlStatement ddl, long inputBytes, ResultReceiver receiver) {
+        if (ddl.derivesRows() && !atomic) {
+            throw createReadDependentRefusal("CREATE TABLE AS");
         }
-        if (state == State.ATOMIC && (hasWrites() || !isLastInPipeline.getAsBoolean())) {
-            throw SqlError.of(SqlState.ACTIVE_SQL_TRANSACTION, "DDL cannot be part of a batch in atomic mode")
-                    .withHint("Send the statement by itself, or use tidemark.pipeline_mode = 'split'.")
-                    .toException();
-        }
+        flushResults();
+        TransactionalDdl.Parts planned =
+                new TransactionalDdl(resources, runner, ddl, runner.createWriteOptions(getMode(), false)).planParts();
+        enqueueStatement(
+                StatementKind.BLIND_WRITE, planned.parts(), inputBytes + planned.retainedBytes(), (result, commit) -> {
+                    planned.onSuccess().run();
+                    receiver.receiveResult(result, commit);
+                });
+        flushResults();
+    }
+
+    /** Runs DDL that ends the implicit transaction like a read-dependent write. */
+    public void runDdl(Consumer<DdlCommitter> ddl) {
         flushResults();
         if (!hasWrites()) {
             runner.closeTransaction();
@@ -558,10 +574,10 @@ public final class TransactionMachine {
         resources.sendNotice(Severity.WARNING, SqlError.of(code, message));
     }
 
-    private static SqlException createReadDependentRefusal() {
+    private static SqlException createReadDependentRefusal(String subject) {
         return SqlError.of(
                         SqlState.ACTIVE_SQL_TRANSACTION,
-                        "a read-dependent write (UPDATE, DELETE, INSERT ... SELECT or ON CONFLICT) cannot run inside a transaction block in split mode")
+                        subject + " cannot run inside a transaction block in split mode")
                 .withHint(ATOMIC_MODE_HINT)
                 .toException();
     }

@@ -9,6 +9,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SystemRelations;
+import dev.tidemark.gateway.pipeline.SessionCatalog;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
@@ -112,9 +113,12 @@ final class AccessControl {
     }
 
     /** Ends the session instead if the rows come from a catalog without its user. A reader may refresh the gateway's catalog. */
-    List<Row> readSystemRelation(String name, Row arguments, SessionSettings settings) {
+    List<Row> readSystemRelation(String name, Row arguments, SessionSettings settings, SessionCatalog catalog) {
         List<Row> rows = services.systemRelations()
-                .readRelation(name, new SystemRelations.Request(arguments, activity, this::refreshRole, settings));
+                .readRelation(
+                        name,
+                        new SystemRelations.Request(
+                                arguments, activity, this::refreshRole, settings, catalog::resolveCatalog));
         getRole();
         return rows;
     }

@@ -18,8 +18,6 @@ import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of a DDL statement. Each is a compare-and-set on the catalog version, repeated if other DDL wins. Its writes are evaluated again only if that DDL changes their plans. */
 final class DdlExecutor {
-    private static final long UNDO_TIMEOUT_MILLIS = 10_000;
 
     private final SessionResources resources;
     private final UserDirectory users;
@@ -73,6 +70,25 @@ final class DdlExecutor {
         ddl.settings().forEach(Setting::checkDefault);
     }
 
+    /** Returns the plan with the rules for users applied to each step, for a transaction that runs the steps by itself. */
+    DdlPlan getCheckedPlan() {
+        return new DdlPlan(
+                ddl.steps().stream()
+                        .<DdlStep>map(step -> (catalog, _) -> applyStep(step, catalog))
+                        .toList(),
+                ddl.settings(),
+                ddl.administrative(),
+                ddl.maxWriteCount());
+    }
+
+    private DdlStep.Result applyStep(DdlStep step, Catalog catalog) {
+        DdlStep.Result result = step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
+        if (ddl.administrative() && result.catalog() instanceof Catalog changed) {
+            users.checkAdministratorCanLogIn(changed);
+        }
+        return result;
+    }
+
     /** Returns the number of rows that the steps wrote. */
     long getRowCount() {
         return rowCount;
@@ -116,11 +132,8 @@ final class DdlExecutor {
         if (step == null) {
             return;
         }
-        Cancellation cancellation = new Cancellation();
-        CompletableFuture.delayedExecutor(UNDO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .execute(() -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "timeout")));
         try {
-            runStep(step, false, committer, cancellation);
+            runStep(step, false, committer, DdlCommitter.startUndoTimeout());
         } catch (SqlException e) {
             throw failureFactory.apply("Undoing the earlier steps of the statement failed too: " + e.getMessage());
         }
@@ -163,13 +176,10 @@ final class DdlExecutor {
     }
 
     private PlannedStep planStep(DdlStep step, Catalog catalog, DdlCommitter committer) {
-        DdlStep.Result result = step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
+        DdlStep.Result result = applyStep(step, catalog);
         if (!(result.catalog() instanceof Catalog changed)) {
             boolean recordsNoChange = step != undo && committer.hasRequestId();
             return new PlannedStep(result, recordsNoChange ? catalog.withNextVersion() : null, List.of());
-        }
-        if (ddl.administrative()) {
-            users.checkAdministratorCanLogIn(changed);
         }
         return new PlannedStep(
                 result,

@@ -16,20 +16,28 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the query of {@code INSERT ... AS OF} for each evaluation of the write, under that write's admission permit. Its rows never change, so nothing validates them. */
 final class PastRows implements Supplier<UpdateCursor> {
     private final SessionResources resources;
     private final PlanCache planCache;
+    private final UnaryOperator<Catalog> resolver;
     private final CompiledStatement write;
     private final StatementContext context;
     private final TransactionOptions options;
     private CompiledStatement lastPlanned;
 
-    PastRows(SessionResources resources, PlanCache planCache, CompiledStatement write, StatementContext context) {
+    PastRows(
+            SessionResources resources,
+            PlanCache planCache,
+            UnaryOperator<Catalog> resolver,
+            CompiledStatement write,
+            StatementContext context) {
         this.resources = resources;
         this.planCache = planCache;
+        this.resolver = resolver;
         this.write = write;
         this.context = context;
         options = AdmittedExecution.createOptions(
@@ -58,7 +66,8 @@ final class PastRows implements Supplier<UpdateCursor> {
     }
 
     /** The query may find a later catalog than the write has. */
-    private ExecutablePlan planQuery(Catalog catalog) {
+    private ExecutablePlan planQuery(Catalog shared) {
+        Catalog catalog = resolver.apply(shared);
         lastPlanned = catalog.version() == write.catalogVersion()
                 ? write
                 : planCache.getPlan(write.parsed(), write.planned().parameterTypes(), catalog);

@@ -228,7 +228,9 @@ final class QueryProtocol {
                 planner.bindArguments(
                         execute,
                         named.getParameterTypes(),
-                        resources.coordinator().getCatalog()),
+                        resources
+                                .catalog()
+                                .resolveCatalog(resources.coordinator().getCatalog())),
                 SqlType.RECORD));
         Row values = (Row) Objects.requireNonNull(arguments.evaluate(Row.EMPTY, context));
         return new Portal(named, values, formats, compactInput(values, inputBytes + statement.getRetainedBytes()));

@@ -9,6 +9,7 @@ import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
+import dev.tidemark.gateway.pipeline.SessionCatalog;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.settings.SessionSettings;
@@ -19,7 +20,9 @@ import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.FrontendMessage.Signal;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UniqueViolations;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The message loop of an authenticated session. It ends pipelines, and skips the rest of one after an error. */
@@ -34,6 +37,7 @@ final class Session implements AutoCloseable {
     private final MessageWriter writer;
     private final SessionActivity activity;
     private final SessionSettings settings;
+    private final SessionCatalog catalog = new SessionCatalog();
     private final WorkAccount work;
     private final AccessControl access;
     private final TransactionMachine machine;
@@ -73,10 +77,11 @@ final class Session implements AutoCloseable {
                 memory,
                 work,
                 settings,
+                catalog,
                 activity,
                 writer,
                 services.metrics(),
-                (name, arguments) -> access.readSystemRelation(name, arguments, settings));
+                (name, arguments) -> access.readSystemRelation(name, arguments, settings, catalog));
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
@@ -219,8 +224,11 @@ final class Session implements AutoCloseable {
     }
 
     private void sendError(SqlError failure, boolean endsPipeline) {
+        Catalog privateCatalog = catalog.findPrivateCatalog();
         SqlError error = UniqueViolations.addTableName(
-                machine.handleError(failure), services.coordinator().getCatalog());
+                machine.handleError(failure),
+                Objects.requireNonNullElse(
+                        privateCatalog, services.coordinator().getCatalog()));
         // A pool would keep a fenced session, and fail the writes of all its clients.
         if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.pipeline.BoundSnapshot;
+import dev.tidemark.gateway.pipeline.DdlStatement;
 import dev.tidemark.gateway.pipeline.ResultReceiver;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
@@ -19,6 +20,7 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
@@ -29,6 +31,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.LockPlan;
+import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.time.ZoneId;
@@ -36,6 +39,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statement of a portal. Its result is sent at once, or when the transaction state machine has run it. */
@@ -136,9 +141,8 @@ final class StatementExecutor {
 
     private void startPortal(Portal portal, int maxRowCount, Position position) {
         CompiledStatement compiled = portal.getPlan().needsCatalogCheck()
-                ? portal.updatePlan(resources
-                        .coordinator()
-                        .refreshCatalog(resources.activity().getCancellation()))
+                ? portal.updatePlan(
+                        preparer.getResolver(portal.getPlan().parsed()).apply(preparer.refreshCatalog()))
                 : portal.getPlan();
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
@@ -420,19 +424,27 @@ final class StatementExecutor {
     }
 
     private void executeDdl(Portal portal, DdlPlan ddl, StatementContext context, Position position) {
-        DdlExecutor executor = new DdlExecutor(
-                resources,
-                services.users(),
-                ddl,
-                context,
-                StatementDigests.computeDigest(resources.activity().getLogin(), portal, null),
-                catalog -> access.checkRole(portal.getPlan(), catalog));
+        Statement.Digest digest =
+                StatementDigests.createDigest(resources.activity().getLogin(), portal, null);
+        Consumer<Catalog> accessCheck = catalog -> access.checkRole(portal.getPlan(), catalog);
+        DdlExecutor executor =
+                new DdlExecutor(resources, services.users(), ddl, context, digest.getAsLong(), accessCheck);
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
-        machine.runDdl(
-                () -> position == Position.LAST_IN_QUERY
-                        || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)),
-                executor::runSteps);
-        results.sendCompletion(portal, ResultWriter.formatTag(portal, executor.getRowCount()));
+        if (machine.isDdlStandalone(() -> position == Position.LAST_IN_QUERY
+                || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)))) {
+            machine.runDdl(executor::runSteps);
+            results.sendCompletion(portal, ResultWriter.formatTag(portal, executor.getRowCount()));
+            return;
+        }
+        boolean derivesRows =
+                portal.getPlan().parsed().node() instanceof Definition.CreateTableAs create && create.withData();
+        machine.submitDdl(
+                new DdlStatement(executor.getCheckedPlan(), context, digest, accessCheck, derivesRows),
+                portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
+                (result, _) -> {
+                    result.rows().close();
+                    results.sendCompletion(portal, ResultWriter.formatTag(portal, result.rowCount()));
+                });
     }
 
     private Statement createStatement(
@@ -443,13 +455,14 @@ final class StatementExecutor {
             access.checkLockingRead(settings.getValues().readOnly());
         }
         int partCount = portal.getPlan().executables().size();
+        UnaryOperator<Catalog> resolver = preparer.getResolver(portal.getPlan().parsed());
         Statement statement = new Statement(
                 catalog -> {
                     access.checkRole(portal.getPlan(), catalog);
                     if (takesLocks) {
                         access.checkLockingRole(catalog);
                     }
-                    return portal.getExecutable(catalog, partIndex, partCount);
+                    return portal.getExecutable(resolver.apply(catalog), partIndex, partCount);
                 },
                 () -> portal.getPlan().planned().namedColumns(),
                 context,
@@ -461,13 +474,17 @@ final class StatementExecutor {
                 null,
                 PastRows.findSource(portal.getPlan()) == null
                         ? null
-                        : catalog ->
-                                new PastRows(resources, services.planCache(), portal.updatePlan(catalog), context));
+                        : catalog -> new PastRows(
+                                resources,
+                                services.planCache(),
+                                resolver,
+                                portal.updatePlan(resolver.apply(catalog)),
+                                context));
         return takesLocks
                 ? LockingClauses.addTo(
                         statement,
                         locks,
-                        catalog -> portal.updatePlan(catalog).lockPlans(),
+                        catalog -> portal.updatePlan(resolver.apply(catalog)).lockPlans(),
                         settings.getValues().lockTimeoutMillis())
                 : statement;
     }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns text into prepared statements, and binds their parameters. */
@@ -155,7 +156,8 @@ final class StatementPreparer {
 
     private CompiledStatement planParsed(ParsedStatement parsed, List<SqlType> declaredTypes) {
         try {
-            return planWithFreshCatalog(parsed.text(), catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
+            return planWithFreshCatalog(
+                    parsed, parsed.text(), catalog -> planCache.getPlan(parsed, declaredTypes, catalog));
         } catch (SqlException e) {
             HashCode textHash = StatementDigests.hashText(parsed.text());
             recordFailure(parsed, textHash, e);
@@ -174,6 +176,14 @@ final class StatementPreparer {
                         && !compiled.planned().parameterTypes().equals(declaredTypes));
     }
 
+    /** See {@link SessionCatalog#getResolver}. ROLLBACK must not fail by a conflict, and a subscription is no part of its transaction. */
+    UnaryOperator<Catalog> getResolver(ParsedStatement parsed) {
+        return switch (parsed.kind()) {
+            case QUERY, BLIND_WRITE, READ_DEPENDENT_WRITE -> resources.catalog().getResolver();
+            case SESSION, DDL, SUBSCRIBE -> UnaryOperator.identity();
+        };
+    }
+
     /** Makes the gateway's catalog include all acknowledged DDL. */
     Catalog refreshCatalog() {
         return resources.coordinator().refreshCatalog(resources.activity().getCancellation());
@@ -189,7 +199,7 @@ final class StatementPreparer {
             CompiledStatement compiled = planCache.getPlan(
                     normalized.text(),
                     normalized.parameterTypes(),
-                    resources.coordinator().getCatalog());
+                    resources.catalog().resolveCatalog(resources.coordinator().getCatalog()));
             List<SqlType> types = compiled.planned().parameterTypes();
             @Nullable Object[] values = new Object[types.size()];
             for (int index = 0; index < values.length; index++) {
@@ -210,7 +220,8 @@ final class StatementPreparer {
     CompiledStatement revalidatePlan(PreparedStatement statement) {
         checkAllowed(statement.getLastPlan().parsed());
         try {
-            return planWithFreshCatalog(statement.getVisibleText(), statement::getPlan);
+            return planWithFreshCatalog(
+                    statement.getLastPlan().parsed(), statement.getVisibleText(), statement::getPlan);
         } catch (SqlException e) {
             recordFailure(statement.getLastPlan().parsed(), statement.getTextHash(), e);
             UnplannableWrites.checkMayBeResubmitted(
@@ -257,7 +268,7 @@ final class StatementPreparer {
     }
 
     void checkRelations(SessionCommand.CheckRelations command) {
-        RelationChecks.checkRelations(refreshCatalog(), command);
+        RelationChecks.checkRelations(resources.catalog().resolveCatalog(refreshCatalog()), command);
         if (command.kind() == null) {
             // After ANALYZE, the estimates must reflect all writes that preceded it.
             resources.coordinator().discardEstimates();
@@ -278,7 +289,9 @@ final class StatementPreparer {
     }
 
     /** Plans with the cached catalog, and again with the latest before reporting an error that DDL on another gateway may have resolved. */
-    private CompiledStatement planWithFreshCatalog(String text, Function<Catalog, CompiledStatement> planner) {
+    private CompiledStatement planWithFreshCatalog(
+            ParsedStatement parsed, String text, Function<Catalog, CompiledStatement> unresolvedPlanner) {
+        Function<Catalog, CompiledStatement> planner = unresolvedPlanner.compose(getResolver(parsed));
         Catalog catalog = resources.coordinator().getCatalog();
         try {
             return planner.apply(catalog);

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
@@ -19,6 +20,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +74,7 @@ public final class ClusterTransaction implements Transaction {
         ClusterSnapshot current = state.takeSnapshot();
         if (findReplay(id, current, unorderedWrites) instanceof ReplayedWrites replayed) {
             if (hasAnsweredLiveWrite) {
-                throw SqlError.of(
-                                SqlState.SERIALIZATION_FAILURE,
-                                "could not serialize access: a concurrent submission of the same request id has committed")
-                        .withHint("Send the transaction again with the same request id.")
-                        .toException();
+                throw OutcomeErrors.CONCURRENT_SUBMISSION.toException();
             }
             writes = replayed;
         }
@@ -164,6 +162,16 @@ public final class ClusterTransaction implements Transaction {
         Writes selected = selectWrites(options, cancellation);
         hasAnsweredLiveWrite |= selected == liveWrites;
         return selected.bufferWrite(statement, options);
+    }
+
+    @Override
+    public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
+        return selectWrites(options, cancellation) != liveWrites;
+    }
+
+    @Override
+    public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
+        state.setCatalogBuilder(builder);
     }
 
     @Override

@@ -28,12 +28,14 @@ import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,14 +197,15 @@ final class CommitRound {
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable CommitReport attemptCommit() {
         RowLocks locks = requiredLocks.describeLocks();
-        QueueHead head = requiredLocks.listsRows()
+        boolean mayFold = state.findCatalogBuilder() == null;
+        QueueHead head = requiredLocks.listsRows() || !mayFold
                 ? null
                 : QueueHeadReader.describeHead(liveTransaction, state.getSource(), holdsReservation);
         CommitRequest.ReservationRequest reservation = chooseReservation(head != null);
         // Refills help only a transaction that can be folded, so they back off exponentially. Their reads would prolong
         // a reservation.
         Map<ReadSpec, QueueHead.Refill> refills =
-                head == null && !holdsReservation && Integer.bitCount(mismatchCount) == 1
+                mayFold && head == null && !holdsReservation && Integer.bitCount(mismatchCount) == 1
                         ? QueueHeadReader.readRefills(liveTransaction, state.getSource())
                         : Map.of();
         while (true) {
@@ -210,7 +213,8 @@ final class CommitRound {
                     evaluator,
                     state.getArrivalTimestamp(),
                     outcomes.signBoundaries(),
-                    catalogChange == null ? null : catalogChange.catalog(),
+                    buildNewCatalog(),
+                    mayFold,
                     reservations.addCatalogTimeout(reservation),
                     head,
                     refills,
@@ -254,6 +258,17 @@ final class CommitRound {
             }
             return null;
         }
+    }
+
+    private @Nullable Catalog buildNewCatalog() {
+        if (state.findCatalogBuilder() instanceof UnaryOperator<Catalog> builder) {
+            return builder.apply(liveTransaction.getCatalog());
+        }
+        return catalogChange == null ? null : catalogChange.catalog();
+    }
+
+    private boolean changesCatalog() {
+        return catalogChange != null || state.findCatalogBuilder() != null;
     }
 
     /** A mismatch may mean that the sequencer lacks the plan, and a large transaction should not risk one. */
@@ -314,7 +329,7 @@ final class CommitRound {
 
     /** DDL delays no write, so it takes no lease. */
     private boolean mayLeaseRows(long catchUpNanos) {
-        return catalogChange == null
+        return !changesCatalog()
                 && state.getOptions().leaseWaitRunner() != null
                 && !liveTransaction.isSmall()
                 && !ReservationPolicy.fitsReservation(catchUpNanos)
@@ -362,7 +377,7 @@ final class CommitRound {
                     .throttle()
                     .recordSmallCommit(catchUpStartNanos, cluster.platform().getNanos());
         }
-        if (catalogChange == null) {
+        if (!changesCatalog()) {
             cluster.snapshots()
                     .observeCommit(
                             committed.lastTimestamp(),

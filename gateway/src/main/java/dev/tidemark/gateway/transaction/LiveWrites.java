@@ -161,6 +161,9 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
                 evaluator != null && evaluator.getLiveTransaction().hasDeferrableKeys();
         CommitReport report = steps.removeValidatedResults(
                 new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(evaluator));
+        if (state.findCatalogBuilder() != null) {
+            state.getCluster().snapshots().tryRefresh();
+        }
         boolean failsDeferredCheck = hasDeferredChecks
                 && report.error() instanceof SqlError error
                 && error.state() == SqlState.FOREIGN_KEY_VIOLATION;

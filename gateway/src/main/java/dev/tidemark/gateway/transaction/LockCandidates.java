@@ -71,7 +71,7 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
             liveTransaction
                     .openCursor(statementIndex, evaluator.getSource(liveTransaction.getCatalog()), source -> {
                         Environment environment = new QueryEnvironment(
-                                source,
+                                plan.candidates().adaptSource(source, liveTransaction.getCatalog()),
                                 context,
                                 evaluator.getCancellation(),
                                 evaluator::readSystemRelation,

@@ -38,14 +38,15 @@ final class RequestBuilder {
             long arrivalTimestamp,
             List<Boundary> boundaries,
             @Nullable Catalog newCatalog,
+            boolean mayFold,
             CommitRequest.@Nullable ReservationRequest reservation,
             @Nullable QueueHead head,
             Map<ReadSpec, QueueHead.Refill> refills,
             @Nullable RowLocks locks,
             Predicate<PlanDigest> needsUpload) {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
-        List<@Nullable Selection> selections = SelectionFinder.findSelections(liveTransaction);
-        Folding folding = selections != null ? Folding.BY_ROW : chooseFolding(liveTransaction);
+        List<@Nullable Selection> selections = mayFold ? SelectionFinder.findSelections(liveTransaction) : null;
+        Folding folding = selections != null ? Folding.BY_ROW : mayFold ? chooseFolding(liveTransaction) : Folding.NONE;
         int statementCount = liveTransaction.getSucceededCount() + (liveTransaction.getError() == null ? 0 : 1);
         List<StatementRequest> statements = new ArrayList<>(statementCount);
         Map<PlanDigest, Bytes> plans = new HashMap<>();
@@ -117,7 +118,7 @@ final class RequestBuilder {
             Map<ReadSpec, QueueHead.Refill> refills) {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
         List<ReadSpec> validated = liveTransaction.listStreamedReads();
-        if (liveTransaction.isSmall()) {
+        if (liveTransaction.isSmall() && folding != Folding.NONE) {
             return new CommitRequest.Reads(
                     folding,
                     CarriedReads.encode(liveTransaction.getCarriedReads(), changes, liveTransaction.getCatalog()),

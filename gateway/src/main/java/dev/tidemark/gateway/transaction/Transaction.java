@@ -12,6 +12,7 @@ import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,15 @@ public interface Transaction extends ClusterExecution {
     default long getErrorTimestamp() {
         return getReadTimestamp();
     }
+
+    /** Returns whether the request id of {@code options} has committed, so that the writes return their recorded results. */
+    boolean isResubmission(WriteOptions options, Cancellation cancellation);
+
+    /**
+     * Makes the commit replace the catalog by what {@code builder} makes of the latest one. The sequencer folds no such commit, because
+     * it lacks the {@linkplain Catalog#isPrivate private} catalogs of the plans.
+     */
+    void setCatalogBuilder(UnaryOperator<Catalog> builder);
 
     /** Undoes all but the first {@code writeCount} buffered writes. */
     void rollBackTo(int writeCount);

@@ -25,6 +25,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot, memory, locks and progress of one {@link ClusterExecution}. Its own thread changes it, and any thread may read its progress. */
@@ -38,6 +39,7 @@ public final class TransactionState implements AutoCloseable {
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
     private @Nullable TransactionLocks locks;
+    private @Nullable UnaryOperator<Catalog> catalogBuilder;
     private int openCursorCount;
 
     /** Holds the snapshot for open cursors, which may outlive its evaluator. */
@@ -173,7 +175,7 @@ public final class TransactionState implements AutoCloseable {
     UpdateCursor openCursor(ExecutablePlan plan, Statement statement, DataSource rows, @Nullable StreamedQuery query) {
         Cancellation current = cancellation;
         Environment environment = new QueryEnvironment(
-                rows,
+                plan.adaptSource(rows, catalog),
                 statement.context(),
                 current,
                 options.systemRelations(),
@@ -211,6 +213,16 @@ public final class TransactionState implements AutoCloseable {
     /** Sets the catalog whose table definitions reads use. */
     void setCatalog(Catalog current) {
         catalog = current;
+    }
+
+    /** See {@link Transaction#setCatalogBuilder}. Returns null unless the transaction has run DDL. */
+    @Nullable
+    UnaryOperator<Catalog> findCatalogBuilder() {
+        return catalogBuilder;
+    }
+
+    void setCatalogBuilder(UnaryOperator<Catalog> builder) {
+        catalogBuilder = builder;
     }
 
     void setPhase(Progress.Phase current) {

@@ -176,7 +176,7 @@ record RequestScript(String requestId, List<Command> commands, boolean isSimple,
             if (drawChance(0.03)) {
                 return drawFailingStatement();
             }
-            if (drawChance(0.02)) {
+            if (drawChance(0.06)) {
                 return drawDdl();
             }
             if (drawChance(0.2)) {

@@ -191,13 +191,7 @@ final class SessionModel {
         }
         return switch (kind) {
             case READ_DEPENDENT_WRITE -> status == 'T' && !isAtomic ? "25001" : null;
-            case DDL ->
-                status == 'T'
-                                || (isAtomic
-                                        && (getOpenTransaction().hasAttemptedWrite()
-                                                || exchange.commands.indexOf(Command.SYNC) != index + 1))
-                        ? "25001"
-                        : null;
+            case DDL -> status == 'T' && !isAtomic && command.operation().sql().contains(" AS ") ? "25001" : null;
             case COMMIT, ROLLBACK -> status == 'I' && command.isChained() ? "25P01" : null;
             case SET_ID ->
                 getOpenTransaction().hasAttemptedWrite()
@@ -248,8 +242,9 @@ final class SessionModel {
 
     /** In split mode it commits the blind writes before it, and then itself at the next timestamp. */
     private void applyReadDependentWrite(Entry entry) {
-        if (isAtomic && entry.command().kind() != Kind.DDL) {
+        if (isAtomic || status == 'T') {
             getOpenTransaction().entries.add(entry);
+            open.mayConflict |= entry.command().kind() == Kind.DDL;
             return;
         }
         if (getOpenTransaction().hasAttemptedWrite()) {

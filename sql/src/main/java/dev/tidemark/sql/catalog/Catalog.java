@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * All definitions at one point of the log.
  *
- * @param version increases by 1 with every change
+ * @param version increases by 1 with every change, and is negative in a {@linkplain #isPrivate private} catalog
  * @param nextId the id of the next object
  * @param settings cluster-wide defaults of session settings
  * @param retiredNames when each name last lost its meaning, within the history retention. It is derived as the log is applied.
@@ -39,6 +40,9 @@ public record Catalog(
             Map.of(),
             Map.of(),
             Map.of());
+
+    /** The version -1 stands for no catalog. */
+    private static final AtomicLong LAST_PRIVATE_VERSION = new AtomicLong(-1);
 
     /** A catalog that was stored before names were tracked has no {@code retiredNames}, and one up to 0.2.0 lacks a system table. */
     public Catalog {
@@ -66,6 +70,20 @@ public record Catalog(
 
     public Catalog withNextVersion() {
         return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames, clusterVersion);
+    }
+
+    public Catalog withVersion(long newVersion) {
+        return new Catalog(newVersion, nextId, tables, views, users, settings, retiredNames, clusterVersion);
+    }
+
+    /** Returns this catalog with a version that no other catalog of this process has, so that caches tell their plans apart. */
+    public Catalog toPrivate() {
+        return withVersion(LAST_PRIVATE_VERSION.decrementAndGet());
+    }
+
+    /** Returns whether only one transaction plans with this catalog. No other node knows it. */
+    public boolean isPrivate() {
+        return version < 0;
     }
 
     public Catalog withClusterVersion(int number) {

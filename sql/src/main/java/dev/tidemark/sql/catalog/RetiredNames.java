@@ -176,11 +176,14 @@ public final class RetiredNames {
                 names.add(new Name(NO_TABLE, view.name()));
             } else if (catalog.tables().get(id) instanceof TableDefinition table) {
                 names.add(new Name(NO_TABLE, table.name()));
-                positions.forEach(position -> names.add(new Name(
-                        id,
-                        position < 0
-                                ? COLUMN_LIST_NAME
-                                : table.columns().get(position).name())));
+                // A further position is that of a column which the reader's own transaction has added.
+                positions.stream()
+                        .filter(position -> position < table.columns().size())
+                        .forEach(position -> names.add(new Name(
+                                id,
+                                position < 0
+                                        ? COLUMN_LIST_NAME
+                                        : table.columns().get(position).name())));
             }
         });
         return names;

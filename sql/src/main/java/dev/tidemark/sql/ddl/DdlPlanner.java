@@ -40,7 +40,10 @@ public final class DdlPlanner {
     public DdlPlan planDefinition(Definition definition) {
         DdlPlan ddl = planSteps(definition);
         return new DdlPlan(
-                ddl.steps().stream().map(DdlPlanner::completeStep).toList(), ddl.settings(), ddl.administrative());
+                ddl.steps().stream().map(DdlPlanner::completeStep).toList(),
+                ddl.settings(),
+                ddl.administrative(),
+                ddl.maxWriteCount());
     }
 
     /** Adds what every change needs: resolved literals, and the storage of materialized views. */
@@ -80,7 +83,11 @@ public final class DdlPlanner {
             case Definition.CreateIndex create -> planCreateIndex(create);
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
-                new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())), Map.of(), false);
+                new DdlPlan(
+                        List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())),
+                        Map.of(),
+                        false,
+                        truncate.truncate().tables().size());
             case Definition.Administration statement ->
                 new DdlPlan(
                         List.of(createStep(

@@ -1,0 +1,78 @@
+package dev.tidemark.sql.ddl;
+
+import com.google.common.collect.Maps;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+
+/**
+ * The empty, unnamed tables that stand for the new tables of open transactions in the shared catalog. Workers therefore accept reads
+ * and staged rows of such a table, and its commit only gives it a name.
+ */
+public final class DraftTables {
+    private static final String NAME_PREFIX = "$draft_";
+
+    /** The gateway of an older draft has stopped. Removing it can at worst fail its transaction. */
+    private static final long MAX_AGE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    private DraftTables() {}
+
+    /** Returns the tables of {@code changed} that {@code original} lacks. Those of materialized views get no rows before the commit. */
+    public static List<TableDefinition> listNewTables(Catalog original, Catalog changed) {
+        return changed.tables().values().stream()
+                .filter(table -> table.kind() != TableKind.ACCUMULATION
+                        && !original.tables().containsKey(table.id()))
+                .toList();
+    }
+
+    /** Returns the successor of {@code shared} in which the ids below {@code nextId} are used, and {@code newTables} have drafts. */
+    public static Catalog addDrafts(Catalog shared, List<TableDefinition> newTables, int nextId, long nowMicros) {
+        Map<Integer, TableDefinition> tables = new TreeMap<>(shared.tables());
+        tables.values()
+                .removeIf(table -> isDraft(table)
+                        && nowMicros - Long.parseLong(table.name().substring(NAME_PREFIX.length())) > MAX_AGE_MICROS);
+        for (TableDefinition table : newTables) {
+            tables.put(
+                    table.id(),
+                    TableDefinition.create(
+                            table.id(),
+                            NAME_PREFIX + nowMicros,
+                            TableKind.SYSTEM,
+                            table.columns(),
+                            table.primaryKey(),
+                            table.primaryKeyName()));
+        }
+        return shared.withDefinitions(nextId, tables, shared.views()).withNextVersion();
+    }
+
+    /** Returns whether {@code shared} has a draft that can store the rows of {@code table}. */
+    public static boolean hasDraft(Catalog shared, TableDefinition table) {
+        return shared.tables().get(table.id()) instanceof TableDefinition draft
+                && isDraft(draft)
+                && draft.getColumnTypes().equals(table.getColumnTypes())
+                && draft.primaryKey().equals(table.primaryKey());
+    }
+
+    /** Returns {@code shared}, with the same version, without the drafts whose ids {@code isRemoved} accepts. */
+    public static Catalog removeDrafts(Catalog shared, IntPredicate isRemoved) {
+        Map<Integer, TableDefinition> tables = new TreeMap<>(shared.tables());
+        tables.values().removeIf(table -> isDraft(table) && isRemoved.test(table.id()));
+        return shared.withDefinitions(shared.nextId(), tables, shared.views()).withRetiredNames(shared.retiredNames());
+    }
+
+    /** Returns the successor of {@code shared} with its drafts, and with all other definitions from {@code changed}. */
+    public static Catalog publishChanges(Catalog shared, Catalog changed) {
+        Map<Integer, TableDefinition> tables = new TreeMap<>(Maps.filterValues(shared.tables(), DraftTables::isDraft));
+        tables.putAll(changed.tables());
+        return changed.withDefinitions(shared.nextId(), tables, changed.views()).withVersion(shared.version() + 1);
+    }
+
+    private static boolean isDraft(TableDefinition table) {
+        return table.kind() == TableKind.SYSTEM && table.name().startsWith(NAME_PREFIX);
+    }
+}

@@ -1,0 +1,217 @@
+package dev.tidemark.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** DDL inside BEGIN beside other sessions, and under request ids. */
+class TransactionalDdlTest extends ProtocolFixture {
+    private static final String CREATE_LANES = "CREATE TABLE lanes (id serial PRIMARY KEY, code int UNIQUE)";
+
+    @BeforeEach
+    void createDocks() {
+        runAll(
+                observer,
+                "DROP TABLE IF EXISTS docks, lanes, bays CASCADE",
+                "CREATE TABLE docks (id int PRIMARY KEY, load int)",
+                "INSERT INTO docks VALUES (1, 10), (2, 20)");
+        runAll(client, "SET tidemark.pipeline_mode = atomic");
+    }
+
+    private static void runAll(WireClient session, String... statements) {
+        for (String statement : statements) {
+            assertThat(session.runQuery(statement))
+                    .as(() -> statement + ": " + session.getLastMessage())
+                    .doesNotContain("E(");
+        }
+    }
+
+    private String readDocks() {
+        return observer.queryRow("SELECT string_agg(to_json(docks)::text, ' ' ORDER BY id) FROM docks")
+                .replaceAll("\"\\w+\":", "");
+    }
+
+    @Test
+    void nothingIsVisibleBeforeTheCommitAndEverythingAtItsTimestamp() {
+        runAll(
+                client,
+                "BEGIN",
+                CREATE_LANES,
+                "INSERT INTO lanes (code) VALUES (7)",
+                INCREMENT,
+                "ALTER TABLE docks ADD door int DEFAULT 3",
+                "UPDATE docks SET door = 4 WHERE id = 1");
+        assertThat(observer.runQuery("SELECT * FROM lanes")).isEqualTo("E(42P01) Z(I)");
+        assertThat(readDocks()).isEqualTo("{1,10} {2,20}");
+
+        runAll(client, "COMMIT");
+
+        assertThat(readDocks()).isEqualTo("{1,10,4} {2,20,3}");
+        assertThat(observer.queryRow("SELECT id || ' ' || code FROM lanes AS OF " + client.getCommitTimestamp()))
+                .isEqualTo("1 7");
+        assertThat(readTable("AS OF " + client.getCommitTimestamp())).isEqualTo("0=1");
+        assertThat(readTable("AS OF " + (client.getCommitTimestamp() - 1))).isEqualTo("0=0");
+    }
+
+    @Test
+    void rollbackAndDisconnectLeaveNoTableAndUseNoSequenceValue() {
+        runAll(client, "BEGIN", CREATE_LANES, "INSERT INTO lanes (code) VALUES (7)", "ROLLBACK");
+        try (WireClient session = connect(3)) {
+            runAll(session, "BEGIN", CREATE_LANES, "INSERT INTO lanes (code) VALUES (7)");
+        }
+
+        runAll(observer, CREATE_LANES);
+        assertThat(observer.runQuery("INSERT INTO lanes (code) VALUES (7) RETURNING id"))
+                .contains("D(1)");
+    }
+
+    @Test
+    void commitCatchesUpWithWritersThatDidNotWait() {
+        runAll(
+                client,
+                "BEGIN",
+                "ALTER TABLE docks ADD door int",
+                "UPDATE docks SET door = load + 1 WHERE id <= 2",
+                "CREATE UNIQUE INDEX ON docks (load)");
+        runAll(observer, "UPDATE docks SET load = 11 WHERE id = 1", "INSERT INTO docks VALUES (3, 30)");
+
+        runAll(client, "COMMIT");
+
+        assertThat(readDocks()).isEqualTo("{1,11,12} {2,20,21} {3,30,null}");
+        assertThat(observer.runQuery("INSERT INTO docks VALUES (4, 30)")).isEqualTo("E(23505) Z(I)");
+        runAll(observer, "INSERT INTO docks VALUES (4, 10)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE UNIQUE INDEX ON docks (load)                 | INSERT INTO docks VALUES (3, 10)
+            ALTER TABLE docks ALTER load SET NOT NULL           | INSERT INTO docks VALUES (3, NULL)
+            CREATE TABLE lanes AS TABLE docks                   | INSERT INTO docks VALUES (3, 30)
+            CREATE TABLE lanes (id int)                         | CREATE TABLE lanes (id int)
+            CREATE TABLE IF NOT EXISTS lanes (id int)           | CREATE TABLE lanes (id int)
+            DROP TABLE IF EXISTS lanes                          | CREATE TABLE lanes (id int)
+            DROP TABLE docks                                    | CREATE VIEW bays AS TABLE docks
+            ALTER TABLE docks ADD door int                      | DROP TABLE docks
+            ALTER TABLE docks ADD door int; DELETE FROM docks   | ALTER TABLE docks ADD gate int
+            """)
+    void commitFailsIfTheResultOfDdlNoLongerHolds(String ddl, String concurrentStatement) {
+        runAll(client, "BEGIN", ddl, INCREMENT);
+        runAll(observer, concurrentStatement);
+
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+
+        assertThat(readTable()).isEqualTo("0=0");
+        runAll(observer, "DROP VIEW IF EXISTS bays");
+    }
+
+    @Test
+    void blocksThatCreateDifferentTablesBothCommit() {
+        runAll(client, "BEGIN", CREATE_LANES);
+        runAll(observer, "BEGIN", "CREATE TABLE bays (id serial PRIMARY KEY)", "INSERT INTO bays DEFAULT VALUES");
+        runAll(client, "INSERT INTO lanes (code) VALUES (7)", "ALTER TABLE docks ADD door int");
+        runAll(observer, "ALTER TABLE docks ADD gate int DEFAULT 1", "COMMIT");
+        runAll(client, "COMMIT");
+
+        assertThat(observer.queryRow("SELECT concat_ws(' ', lanes.id, code, bays.id) FROM lanes, bays"))
+                .isEqualTo("1 7 1");
+        assertThat(readDocks()).isEqualTo("{1,10,1,null} {2,20,1,null}");
+    }
+
+    @Test
+    void migrationCommitsBesideABusyWriter() throws InterruptedException {
+        AtomicBoolean isDone = new AtomicBoolean();
+        CompletableFuture<Integer> writer = CompletableFuture.supplyAsync(() -> {
+            try (WireClient session = connect(3)) {
+                int id = 100;
+                while (!isDone.get()) {
+                    runAll(session, "INSERT INTO docks (id, load) VALUES (%1$d, %1$d)".formatted(id++));
+                }
+                return id;
+            }
+        });
+        runAll(
+                client,
+                "BEGIN",
+                "ALTER TABLE docks ADD door int NOT NULL DEFAULT 1, ADD CHECK (load > 0)",
+                "CREATE UNIQUE INDEX ON docks (load)");
+        Thread.sleep(200);
+        runAll(client, "COMMIT");
+        isDone.set(true);
+
+        int endId = writer.join();
+        assertThat(observer.queryRow("SELECT count(*) FROM docks WHERE id >= 100"))
+                .isEqualTo(Integer.toString(endId - 100));
+        assertThat(observer.runQuery("INSERT INTO docks SELECT -id, load FROM docks ON CONFLICT DO NOTHING"))
+                .isEqualTo("C(INSERT 0 0) Z(I)");
+    }
+
+    @Test
+    void resubmittedBlockRepeatsNoWrite() {
+        String[] statements = {
+            "BEGIN",
+            "SET LOCAL tidemark.request_id = 'migration'",
+            CREATE_LANES,
+            "INSERT INTO lanes (code) VALUES (7)",
+            "ALTER TABLE lanes RENAME TO bays",
+            "CREATE UNIQUE INDEX ON docks (load)",
+            "TRUNCATE t, docks RESTART IDENTITY",
+            formatInsert(0),
+            INCREMENT,
+            "COMMIT"
+        };
+        List<String> transcripts =
+                Arrays.stream(statements).map(client::runQuery).toList();
+        assertThat(transcripts).noneMatch(transcript -> transcript.contains("E("));
+        runAll(observer, INCREMENT);
+
+        assertThat(Arrays.stream(statements).map(client::runQuery)).isEqualTo(transcripts);
+
+        assertThat(readTable()).isEqualTo("0=2");
+        assertThat(observer.queryRow("SELECT count(*) || ' ' || (to_regclass('lanes') IS NULL) FROM bays"))
+                .isEqualTo("1 true");
+    }
+
+    @Test
+    void concurrentSubmissionIsNotReportedAsADuplicateTable() {
+        String setId = "SET LOCAL tidemark.request_id = 'concurrent-migration'";
+        runAll(client, "BEGIN", setId, formatInsert(1));
+        runAll(observer, "BEGIN", setId, formatInsert(1), CREATE_LANES, "COMMIT");
+
+        assertThat(client.runQuery(CREATE_LANES)).isEqualTo("E(40001) Z(E)");
+    }
+
+    @Test
+    void atomicBatchWithDdlIsOneTransaction() {
+        assertThat(client.runPipeline(CREATE_LANES, INCREMENT, "INSERT INTO lanes (code) VALUES (7), (7)"))
+                .isEqualTo("C(CREATE TABLE) C(UPDATE 1) E(23505) Z(I)");
+        assertThat(client.runPipeline(
+                        INCREMENT,
+                        CREATE_LANES,
+                        "INSERT INTO lanes (code) VALUES (7)",
+                        "SELECT count(*) FROM pg_class WHERE relname = 'lanes'"))
+                .isEqualTo("C(UPDATE 1) C(CREATE TABLE) C(INSERT 0 1) D(1) C(SELECT 1) Z(I)");
+
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @Test
+    void splitModeRefusesOnlyDdlThatDerivesRows() {
+        runAll(
+                observer,
+                "BEGIN",
+                CREATE_LANES,
+                "INSERT INTO lanes (code) VALUES (7)",
+                "CREATE UNIQUE INDEX ON docks (load)",
+                "COMMIT");
+
+        assertThat(observer.runQuery("BEGIN; CREATE TABLE bays AS TABLE lanes")).isEqualTo("C(BEGIN) E(25001) Z(E)");
+    }
+}
