@@ -41,12 +41,26 @@ final class BatchTransactions {
             of(1, "SELECT count(*) FROM history_batches WHERE amount = {amount}"),
             of(1, "SELECT * FROM history_batch_totals"));
 
-    /** DDL, which is refused, and statements that depend on the DDL of another session. */
+    /** Statements that depend on the DDL of another session. */
     private static final List<StatementShape> SCHEMA_STATEMENTS = List.of(
             of(3, "SELECT amount, label FROM history_batches WHERE id = 1"),
-            of(2, "UPDATE history_batches SET label = label + 1 WHERE id = {dock} RETURNING label"),
-            of(1, "ALTER TABLE history_batches ADD COLUMN refused bigint"),
-            of(1, "DROP INDEX history_batches_amount"));
+            of(2, "UPDATE history_batches SET label = label + 1 WHERE id = {dock} RETURNING label"));
+
+    /** Statements that are sent in this order. They leave the schema as it was, and a row that depends on their new objects. */
+    private static final List<StatementShape> MIGRATION = List.of(
+            of(1, "CREATE TABLE history_batch_copies (id bigint PRIMARY KEY, amount bigint)"),
+            of(1, "INSERT INTO history_batch_copies SELECT id, amount FROM history_batches WHERE amount < {cutoff}"),
+            of(1, "ALTER TABLE history_batch_copies ADD COLUMN bonus bigint NOT NULL DEFAULT 3"),
+            of(1, "UPDATE history_batch_copies SET bonus = amount + 1 WHERE amount > {amount}"),
+            of(
+                    1,
+                    "UPDATE history_batches SET amount = (SELECT coalesce(sum(bonus), 0) % 500 FROM history_batch_copies) WHERE id = {dock}"),
+            of(1, "DROP TABLE history_batch_copies"),
+            of(1, "SAVEPOINT migration"),
+            of(1, "ALTER TABLE history_batches ADD COLUMN bonus bigint NOT NULL DEFAULT 3"),
+            of(1, "UPDATE history_batches SET bonus = amount WHERE amount < {cutoff}"),
+            of(1, "SELECT count(*), sum(bonus) FROM history_batches WHERE bonus > {amount}"),
+            of(1, "ROLLBACK TO SAVEPOINT migration"));
 
     private BatchTransactions() {}
 
@@ -73,6 +87,9 @@ final class BatchTransactions {
                 section.add(drawStatement(SCHEMA_STATEMENTS, random));
             }
             section.replaceAll(Statements::markRecoverable);
+            if (features.contains(Feature.DDL_IN_TRANSACTION) && random.nextInt(3) == 0) {
+                MIGRATION.forEach(shape -> section.add(drawStatement(List.of(shape), random)));
+            }
             if (random.nextInt(6) == 0) {
                 section.addFirst(Sql.of("SAVEPOINT section"));
                 section.add(Sql.of("ROLLBACK TO SAVEPOINT section"));

@@ -27,7 +27,7 @@ enum Feature {
     FOR_UPDATE,
     /** Large transactions continue after a cancel request, a timeout or a refusal. */
     INTERRUPTION,
-    /** DDL follows blind writes in a pipeline, is refused inside BEGIN, and changes the table of an open transaction. */
+    /** DDL follows blind writes in a pipeline, runs inside BEGIN, and changes the table of an open transaction. */
     DDL_IN_TRANSACTION,
     /** Views are read under random predicates, and then without them. */
     VIEW_PREDICATE

@@ -82,10 +82,7 @@ final class ReferenceEngine implements AutoCloseable {
         if (CopyStatements.isCopy(sql)) {
             return copyRows(CopyStatements.generateRows(sql));
         }
-        if (Statements.isDdl(sql) && Statements.isRecoverable(sql)) {
-            // Only statements inside BEGIN are recoverable.
-            return Statements.createErrorResult("25001");
-        }
+
         if (!Statements.isQuery(sql) && !Statements.isCountedWrite(sql)) {
             try (Statement statement = connection.createStatement()) {
                 statement.execute(translateStatement(sql.text()));

@@ -30,10 +30,6 @@ final class Statements {
         return LOCKING_CLAUSE.matcher(text).replaceAll("");
     }
 
-    static boolean isDdl(Sql statement) {
-        return hasPrefix(statement, "CREATE", "ALTER", "DROP");
-    }
-
     /** Returns whether {@code statement} is a write whose command tag has a row count. */
     static boolean isCountedWrite(Sql statement) {
         return hasPrefix(statement, "INSERT", "UPDATE", "DELETE", "COPY");

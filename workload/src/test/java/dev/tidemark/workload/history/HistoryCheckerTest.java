@@ -275,14 +275,10 @@ class HistoryCheckerTest {
         assertThat(findViolations(commit, createRead(30, READ, 120))).containsExactly("read_result");
     }
 
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                "25001|DROP INDEX history_batches_amount",
-                "54000|UPDATE history_batches SET payload = " + BatchTransactions.OVERSIZED_VALUE
-            })
-    void requiresRefusalInsideTransaction(String sqlState, String text) throws SQLException {
+    @Test
+    void requiresRefusalInsideTransaction() throws SQLException {
+        String sqlState = "54000";
+        String text = "UPDATE history_batches SET payload = " + BatchTransactions.OVERSIZED_VALUE;
         List<Sql> statements = List.of(
                 Sql.of("INSERT INTO history_batches VALUES (1, 1, '')"), Statements.markRecoverable(Sql.of(text)));
 
