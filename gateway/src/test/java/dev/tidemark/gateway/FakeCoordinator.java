@@ -239,16 +239,6 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
             long key, StatementResult result, @Nullable TransactionId id) {}
 
     private final class FakeTransaction implements Transaction {
-        @Override
-        public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
-            return false;
-        }
-
-        @Override
-        public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
-            throw SqlException.createUnsupported("DDL in a transaction of the fake coordinator");
-        }
-
         private final TransactionOptions options;
         private final List<Evaluated> evaluated = new ArrayList<>();
         private long readTimestamp;
@@ -267,6 +257,26 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
             readTimestamp = Objects.requireNonNullElse(
                     options.asOfTimestamp(), readTimestamp == 0 ? clock.get() : readTimestamp);
             return evaluateStatement(statement, null, cancellation).result().rows();
+        }
+
+        @Override
+        public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
+            return false;
+        }
+
+        @Override
+        public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
+            throw SqlException.createUnsupported("DDL in a transaction of the fake coordinator");
+        }
+
+        @Override
+        public @Nullable Catalog findSnapshotCatalog() {
+            return null;
+        }
+
+        @Override
+        public void validatePlans() {
+            throw new IllegalStateException("no plan depends on the catalog of a snapshot");
         }
 
         private UpdateCursor querySystemRelations(ExecutablePlan plan, Statement statement, Cancellation cancellation) {

@@ -32,10 +32,12 @@ final class OpenTransaction extends AdmittedExecution {
     private static final long BYTES_PER_CHARACTER = 50;
 
     private final Transaction transaction;
+    private final SnapshotColumns columns;
     private int bufferedCount;
     private boolean hasAttemptedWrite;
     private boolean hasLockingRead;
     private boolean isUnanswered;
+    private boolean isOfSession;
     private long planningErrorBytes;
     private long commitTimestamp;
     private @Nullable SqlError fatalError;
@@ -44,11 +46,20 @@ final class OpenTransaction extends AdmittedExecution {
     private OpenTransaction(SessionResources resources, Transaction transaction) {
         super(resources, transaction);
         this.transaction = transaction;
+        columns = new SnapshotColumns(transaction::findSnapshotCatalog);
     }
 
     static OpenTransaction begin(SessionResources resources, @Nullable Long asOfTimestamp) {
         return new OpenTransaction(
                 resources, resources.coordinator().beginTransaction(createOptions(resources, asOfTimestamp)));
+    }
+
+    /** Begins the transaction that the next statements of the session belong to. */
+    static OpenTransaction beginForSession(SessionResources resources) {
+        OpenTransaction transaction = begin(resources, null);
+        transaction.isOfSession = true;
+        resources.catalog().beginTransaction(transaction.columns);
+        return transaction;
     }
 
     int getBufferedCount() {
@@ -196,7 +207,7 @@ final class OpenTransaction extends AdmittedExecution {
     TransactionCatalog openCatalog(Supplier<TransactionId> internalIds) {
         if (catalog == null) {
             catalog = new TransactionCatalog(resources.coordinator(), internalIds);
-            resources.catalog().setEdits(catalog);
+            resources.catalog().beginEdits(catalog);
         }
         return catalog;
     }
@@ -222,12 +233,21 @@ final class OpenTransaction extends AdmittedExecution {
 
     @Override
     CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
-        throwIfFailed();
+        prepareCommit();
         CommitReport report = super.commit(transactions, unorderedWrites);
-        if (catalog != null) {
-            resources.catalog().setEdits(null);
-        }
+        resources.catalog().endTransaction();
         return recordCommit(report);
+    }
+
+    /** From here on, the statements must have their plans under the latest columns. */
+    private void prepareCommit() {
+        throwIfFailed();
+        if (catalog == null) {
+            resources.catalog().endTransaction();
+        }
+        if (columns.hasRestoredColumns()) {
+            transaction.validatePlans();
+        }
     }
 
     boolean mayCommitWithDdl() {
@@ -236,7 +256,7 @@ final class OpenTransaction extends AdmittedExecution {
 
     /** See {@link Transaction.DdlCommit}. The results of the report are not retained. */
     Optional<CommitReport> commitWithDdl(TransactionId id, List<UndoneWrite> unorderedWrites, CatalogChange change) {
-        throwIfFailed();
+        prepareCommit();
         Transaction.DdlCommit commit = Objects.requireNonNull(transaction.findDdlCommit());
         return runCommit(
                         resources.admission().statements(),
@@ -259,8 +279,10 @@ final class OpenTransaction extends AdmittedExecution {
     void end() {
         transaction.releaseLocks();
         release();
+        if (isOfSession) {
+            resources.catalog().endTransaction();
+        }
         if (catalog != null) {
-            resources.catalog().setEdits(null);
             catalog.removeDrafts();
         }
     }

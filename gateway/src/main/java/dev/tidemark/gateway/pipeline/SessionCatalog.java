@@ -1,16 +1,24 @@
 package dev.tidemark.gateway.pipeline;
 
 import dev.tidemark.sql.catalog.Catalog;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The definitions that the next statement of a session sees. For the session's thread only. */
 public final class SessionCatalog {
+    private final UnaryOperator<Catalog> resolverWithoutEdits = this::restoreColumns;
+
+    /** Present from the first DDL of the open transaction until its commit. */
     private @Nullable TransactionCatalog edits;
+
+    /** Present from the start of a transaction until its first DDL or its commit, both of which apply to the latest columns. */
+    private @Nullable SnapshotColumns columns;
 
     /** Returns what turns a shared catalog into that of the next statement. It throws 40001 if the transaction's DDL conflicts with it. */
     public UnaryOperator<Catalog> getResolver() {
-        return edits == null ? UnaryOperator.identity() : edits.getResolver();
+        return edits == null ? resolverWithoutEdits : edits.getResolver();
     }
 
     /** Applies the result of {@link #getResolver} to {@code shared}. */
@@ -18,12 +26,36 @@ public final class SessionCatalog {
         return getResolver().apply(shared);
     }
 
-    /** Returns the catalog that the last statement was planned with, or null if that is a shared one. */
-    public @Nullable Catalog findPrivateCatalog() {
+    /** Returns whether statements see other columns than {@code shared} has, because those have changed since their snapshot. */
+    public boolean hasEarlierColumns(Catalog shared) {
+        return restoreColumns(shared).isPrivate();
+    }
+
+    /** Returns those of {@code namedColumns} whose names may have had another meaning at the snapshot. */
+    public Map<Integer, Set<Integer>> selectUnresolvedNames(Map<Integer, Set<Integer>> namedColumns) {
+        return columns == null ? namedColumns : columns.removeRestoredColumns(namedColumns);
+    }
+
+    /** Returns the result of the open transaction's DDL, or null if there is none. */
+    public @Nullable Catalog findEditedCatalog() {
         return edits == null ? null : edits.findLastCatalog();
     }
 
-    void setEdits(@Nullable TransactionCatalog current) {
-        edits = current;
+    void beginTransaction(SnapshotColumns snapshotColumns) {
+        columns = snapshotColumns;
+    }
+
+    void beginEdits(TransactionCatalog transactionCatalog) {
+        edits = transactionCatalog;
+        columns = null;
+    }
+
+    void endTransaction() {
+        edits = null;
+        columns = null;
+    }
+
+    private Catalog restoreColumns(Catalog shared) {
+        return columns == null ? shared : columns.restoreColumns(shared);
     }
 }

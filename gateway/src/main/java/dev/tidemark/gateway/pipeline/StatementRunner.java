@@ -367,7 +367,7 @@ final class StatementRunner {
     /** Returns the open transaction, and begins one first if necessary. */
     OpenTransaction getTransaction() {
         if (transaction == null) {
-            transaction = OpenTransaction.begin(resources, null);
+            transaction = OpenTransaction.beginForSession(resources);
         }
         return transaction;
     }

@@ -224,11 +224,10 @@ final class Session implements AutoCloseable {
     }
 
     private void sendError(SqlError failure, boolean endsPipeline) {
-        Catalog privateCatalog = catalog.findPrivateCatalog();
+        Catalog editedCatalog = catalog.findEditedCatalog();
         SqlError error = UniqueViolations.addTableName(
                 machine.handleError(failure),
-                Objects.requireNonNullElse(
-                        privateCatalog, services.coordinator().getCatalog()));
+                Objects.requireNonNullElse(editedCatalog, services.coordinator().getCatalog()));
         // A pool would keep a fenced session, and fail the writes of all its clients.
         if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);

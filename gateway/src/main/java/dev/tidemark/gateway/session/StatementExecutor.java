@@ -464,7 +464,12 @@ final class StatementExecutor {
                     }
                     return portal.getExecutable(resolver.apply(catalog), partIndex, partCount);
                 },
-                () -> portal.getPlan().planned().namedColumns(),
+                () -> StatementPreparer.readsPast(portal.getPlan().parsed())
+                        ? portal.getPlan().planned().namedColumns()
+                        : resources
+                                .catalog()
+                                .selectUnresolvedNames(
+                                        portal.getPlan().planned().namedColumns()),
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,

@@ -9,6 +9,7 @@ import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.plan.PlanCache;
+import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
@@ -17,9 +18,11 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannedStatement;
+import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.SessionCommand;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.syntax.StatementNode;
 import dev.tidemark.sql.value.TypeNames;
 import dev.tidemark.sql.value.ValueFormats;
 import dev.tidemark.sql.value.ValueMeter;
@@ -176,12 +179,21 @@ final class StatementPreparer {
                         && !compiled.planned().parameterTypes().equals(declaredTypes));
     }
 
-    /** See {@link SessionCatalog#getResolver}. ROLLBACK must not fail by a conflict, and a subscription is no part of its transaction. */
+    /** See {@link SessionCatalog#getResolver}. ROLLBACK must not fail by a conflict, and a subscription or a read of the past is no part of its transaction. */
     UnaryOperator<Catalog> getResolver(ParsedStatement parsed) {
         return switch (parsed.kind()) {
-            case QUERY, BLIND_WRITE, READ_DEPENDENT_WRITE -> resources.catalog().getResolver();
+            case QUERY, BLIND_WRITE, READ_DEPENDENT_WRITE ->
+                readsPast(parsed)
+                        ? UnaryOperator.identity()
+                        : resources.catalog().getResolver();
             case SESSION, DDL, SUBSCRIBE -> UnaryOperator.identity();
         };
+    }
+
+    static boolean readsPast(ParsedStatement parsed) {
+        StatementNode node =
+                parsed.node() instanceof DataStatement.Explain explain ? explain.statement() : parsed.node();
+        return node instanceof DataStatement.Select select && select.asOf() != null;
     }
 
     /** Makes the gateway's catalog include all acknowledged DDL. */
@@ -305,6 +317,13 @@ final class StatementPreparer {
                 } catch (SqlException latestFailure) {
                     failure = latestFailure;
                 }
+            }
+            if (failure.getState() == SqlState.UNDEFINED_COLUMN
+                    && resources.catalog().hasEarlierColumns(latest)
+                    && !CatalogDependencies.hasSameError(failure.getError(), unresolvedPlanner, latest)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access: at the snapshot of the transaction, " + failure.getMessage());
             }
             machine.recordPlanningError(
                     failure.getError(),

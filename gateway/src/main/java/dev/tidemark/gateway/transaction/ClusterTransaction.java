@@ -12,6 +12,7 @@ import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.outcome.OutcomeReplay;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PendingTransaction;
+import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Statement;
@@ -172,6 +173,20 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
         state.setCatalogBuilder(builder);
+    }
+
+    @Override
+    public @Nullable Catalog findSnapshotCatalog() {
+        return state.findSnapshotCatalog();
+    }
+
+    @Override
+    public void validatePlans() {
+        if (writes == liveWrites
+                && snapshot.findEvaluator() instanceof StepEvaluator evaluator
+                && !evaluator.hasValidPlans(evaluator.getLiveTransaction().getCatalog())) {
+            throw new PlanChangedException().toError().toException();
+        }
     }
 
     @Override

@@ -528,8 +528,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     /** Validates everything that was derived from the current catalog against {@code catalog}, and then replaces it. */
     private void adoptCatalog(Catalog catalog) {
         IntPredicate isUnchanged = tableId -> liveTransaction.hasSameColumns(tableId, catalog);
-        if (!IntStream.range(0, steps.getSize()).allMatch(index -> isStillValid(index, catalog))
-                || !dependencies.areValid(catalog)
+        if (!hasValidPlans(catalog)
                 || (sequenceBlocks != null && !sequenceBlocks.areValid(catalog))
                 || !stagedTableIds.intStream().allMatch(isUnchanged)
                 || !liveTransaction.listStreamedReads().stream()
@@ -539,6 +538,11 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         }
         liveTransaction.setCatalog(catalog);
         state.setCatalog(catalog);
+    }
+
+    boolean hasValidPlans(Catalog catalog) {
+        return IntStream.range(0, steps.getSize()).allMatch(index -> isStillValid(index, catalog))
+                && dependencies.areValid(catalog);
     }
 
     private boolean isStillValid(int statementIndex, Catalog catalog) {

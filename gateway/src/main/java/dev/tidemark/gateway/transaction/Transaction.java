@@ -82,6 +82,13 @@ public interface Transaction extends ClusterExecution {
      */
     void setCatalogBuilder(UnaryOperator<Catalog> builder);
 
+    /** Returns the catalog at the snapshot, or null if there is no snapshot yet. */
+    @Nullable
+    Catalog findSnapshotCatalog();
+
+    /** Throws 40001 unless the planner of each statement still gives its plan or error, although the catalog may be the same. */
+    void validatePlans();
+
     /** Undoes all but the first {@code writeCount} buffered writes. */
     void rollBackTo(int writeCount);
 

@@ -45,7 +45,7 @@ public final class TransactionState implements AutoCloseable {
     /** Holds the snapshot for open cursors, which may outlive its evaluator. */
     private @Nullable HistoryHold snapshot;
 
-    private long snapshotCatalogVersion;
+    private @Nullable Catalog snapshotCatalog;
 
     private final AtomicInteger attemptCount = new AtomicInteger();
     private final AtomicInteger reservationCount = new AtomicInteger();
@@ -111,18 +111,23 @@ public final class TransactionState implements AutoCloseable {
                     "AS OF timestamp " + timestamp + " is later than the last commit timestamp " + latest.timestamp());
         }
         snapshot = getCluster().holdHistory(timestamp);
-        snapshotCatalogVersion = latest.catalog().version();
+        snapshotCatalog = latest.catalog();
         return latest.withTimestamp(timestamp);
     }
 
     void moveSnapshot(ClusterSnapshot later) {
         Objects.requireNonNull(snapshot).moveTo(later.timestamp());
-        snapshotCatalogVersion = later.catalog().version();
+        snapshotCatalog = later.catalog();
     }
 
     /** Returns whether the statements are planned under a catalog from after the snapshot. */
     boolean hasLaterCatalog() {
-        return catalog.version() > snapshotCatalogVersion;
+        return snapshotCatalog == null || catalog.version() > snapshotCatalog.version();
+    }
+
+    @Nullable
+    Catalog findSnapshotCatalog() {
+        return snapshotCatalog;
     }
 
     void releaseSnapshot() {

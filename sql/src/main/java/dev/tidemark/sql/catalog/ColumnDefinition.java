@@ -90,6 +90,23 @@ public record ColumnDefinition(
         return withDeclaration(newName, type, notNull, wasNullable, notNullName);
     }
 
+    public ColumnDefinition withHidden(boolean isHidden) {
+        return new ColumnDefinition(
+                name,
+                type,
+                notNull,
+                defaultValue,
+                missingValue,
+                sequenceId,
+                isHidden,
+                generatedAlways,
+                numbering,
+                wasNullable,
+                serial,
+                notNullName,
+                defaultRounding);
+    }
+
     public ColumnDefinition withType(SqlType newType) {
         return withDeclaration(name, newType, notNull, wasNullable, notNullName);
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-/** A transaction reads the rows of its snapshot with the latest definitions. It must never see a state that did not exist. */
+/** A transaction reads the rows and columns of its snapshot with the latest other definitions. It must never see a state that did not exist. */
 class SnapshotAcrossDdlTest extends ThreeNodeFixture {
     private static final List<String> QUERIES = List.of(
             "SELECT id, load, door FROM docks ORDER BY id",
@@ -71,9 +71,7 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
     @ValueSource(
             strings = {
                 "ALTER TABLE docks RENAME TO old_docks; ALTER TABLE new_docks RENAME TO docks",
-                "DROP TABLE docks CASCADE; CREATE TABLE docks (id int, load int, note int); INSERT INTO docks VALUES (1, 1, 1)",
-                "ALTER TABLE docks RENAME note TO old_note; ALTER TABLE docks RENAME id TO note",
-                "ALTER TABLE docks DROP note; ALTER TABLE docks ADD note int DEFAULT 3"
+                "DROP TABLE docks CASCADE; CREATE TABLE docks (id int, load int, note int); INSERT INTO docks VALUES (1, 1, 1)"
             })
     void nameThatChangedItsMeaningIsASerializationFailure(String script) throws SQLException {
         for (String statement : List.of("SELECT note FROM docks", "UPDATE docks SET load = 0 RETURNING note")) {
@@ -92,6 +90,59 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
                 beginTransaction(session);
                 assertThat(listRows(session, statement)).isNotEmpty();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME note TO old_note; RENAME id TO note",
+                "DROP note; ADD note int DEFAULT 3",
+                "DROP note",
+                "ADD lanes int NOT NULL DEFAULT 7"
+            })
+    void blockKeepsTheColumnsOfItsSnapshotAndCannotCommitAWriteThatShowedThem(String alterations) throws SQLException {
+        String query = "SELECT *, note FROM docks WHERE id = 1";
+        String columnQuery =
+                "SELECT string_agg(attname, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'docks'::regclass AND attnum > 0";
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            beginTransaction(session);
+            for (String alteration : alterations.split("; ")) {
+                executeAll(other, "ALTER TABLE docks " + alteration);
+            }
+
+            assertThat(listRows(session, query)).hasToString("[[1, 10, 1, 0, 0]]");
+            assertThat(listRows(session, columnQuery)).hasToString("[[id load door note]]");
+            assertThat(listRows(session, "UPDATE docks SET load = 0 WHERE id = 1 RETURNING *"))
+                    .hasToString("[[1, 0, 1, 0]]");
+            assertSqlState(() -> executeAll(session, "COMMIT"), "40001");
+        }
+    }
+
+    @Test
+    void writeThatShowsNoChangedColumnCommitsWithTheDefaultOfAnAddedOne() throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            beginTransaction(session);
+            executeAll(
+                    other,
+                    "ALTER TABLE docks DROP note, ADD lanes int NOT NULL DEFAULT 7",
+                    "ALTER TABLE docks ALTER lanes SET DEFAULT 8");
+
+            executeAll(session, "SAVEPOINT attempt");
+            assertSqlState(() -> listRows(session, "SELECT lanes FROM docks"), "40001");
+            executeAll(
+                    session,
+                    "ROLLBACK TO attempt",
+                    "INSERT INTO docks VALUES (5, 50, 3)",
+                    "UPDATE docks SET load = 0 WHERE id = 4",
+                    "COMMIT");
+
+            assertThat(listRows(other, "SELECT * FROM docks WHERE id >= 4 ORDER BY id"))
+                    .hasToString("[[4, 0, 2, 7], [5, 50, 3, 8]]");
         }
     }
 
@@ -114,7 +165,7 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
             SELECT id FROM (SELECT * FROM docks ORDER BY 2 LIMIT 1) d                           | DROP load CASCADE   |
             SELECT to_jsonb(docks) FROM docks                                                   | DROP note           |
             """)
-    void textThatDependsOnOtherColumnsIsRefusedBeforeTheirChange(
+    void textThatDependsOnOtherColumnsKeepsItsMeaningInABlockAndIsRefusedInThePast(
             String query, String change, @Nullable String unrelatedChange) throws SQLException {
         try (Connection session = cluster.connect(1);
                 Connection other = cluster.connect(1)) {
@@ -130,7 +181,7 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
             }
             executeAll(other, "ALTER TABLE docks " + change);
 
-            assertSqlState(() -> listRows(session, query), "40001");
+            assertThat(listRows(session, query)).containsExactlyInAnyOrderElementsOf(expectedRows);
             assertSqlState(() -> listRows(other, pastQuery), "72000");
             assertThat(listRows(other, query)).isNotEmpty();
         }

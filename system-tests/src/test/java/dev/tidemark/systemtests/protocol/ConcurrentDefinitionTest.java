@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -71,7 +70,6 @@ class ConcurrentDefinitionTest extends ProtocolFixture {
         try (WireClient sameGateway = connect(1)) {
             sameGateway.runQuery("ALTER TABLE repeated ADD COLUMN added int");
         }
-        String response = client.addBind("", "").addExecute("", 0).sync();
-        expectFailure("K407", () -> assertThat(response).endsWith("C(SELECT 0) Z(I)"));
+        assertThat(client.addBind("", "").addExecute("", 0).sync()).endsWith("C(SELECT 0) Z(I)");
     }
 }

@@ -1,0 +1,22 @@
+# DDL inside a transaction
+
+**Problem.** Flyway, Liquibase, Alembic and Django stopped at their first migration, because DDL inside BEGIN got 25001.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What a DDL statement is | A new kind of step; or a write | A write. Its planner applies the transaction's edits to whatever catalog the evaluator has, so savepoints, the validation of plans, and the digests of an outcome needed no change. DDL without rows is an empty write. Its number of parts depends only on its text, because a resubmission cannot plan it |
+| New tables | Private ids, renumbered at the commit; or ids and empty tables that are reserved at once | Reserved. With private ids, any concurrent CREATE changes every plan, a rolled-back sequence leaves its values to the next table, and workers cannot stage rows. The cost is one commit for each statement that allocates an id |
+| New columns | Reserved as hidden columns; or known only to the gateway | Only the gateway. A hidden column changes the plans of all open transactions, twice, and stays after a rollback |
+| Rows of several widths in one change set | Widen the earlier updates at each ADD COLUMN; or omit trailing missing values | Omit them. Each row then has one encoding, so staged updates cancel, and nothing that is already staged has to change |
+| Folding | Send the private catalogs to the sequencer; or never fold | Never. The request lists its reads exactly, so only a matching write causes a mismatch. With the hashes of carried reads, any write to a scanned table would |
+
+A reservation changes the catalog's version but no definition. The edits are applied again only if definitions have changed; otherwise a migration of n statements would plan n² of them.
+
+## One catalog for a block
+
+An earlier attempt planned every statement with the catalog of the snapshot. A write then got 40001 whenever another session had created an index, because its plan differed at the commit.
+
+`SnapshotColumns` instead takes the latest catalog, and restores only the names and the visibility of columns. A statement that shows no changed column has the same plan under both, and commits.
+One that does can be answered, and the commit plans it again without the restored columns.
