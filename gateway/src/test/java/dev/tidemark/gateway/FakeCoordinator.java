@@ -25,6 +25,7 @@ import dev.tidemark.dataflow.sort.ResultOrdering;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.outcome.OutcomeStore;
@@ -147,6 +148,11 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         catalog = newCatalog;
         cachedCatalog = newCatalog;
         return new CommitReport(List.of(), List.of(clock.get()), null, 0, STATISTICS);
+    }
+
+    @Override
+    public AdvisoryLockClient getAdvisoryLocks() {
+        throw new UnsupportedOperationException("the fake has no sequencer");
     }
 
     @Override

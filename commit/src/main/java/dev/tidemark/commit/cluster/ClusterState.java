@@ -9,7 +9,9 @@ import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.BitSet;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param fencedSessionStart no session that started before this timestamp may write; this stands for the fences that
  *     {@code fencedSessionIds} has evicted
  * @param dataVersion the last {@link ControlRecord.DataUpgraded}. Later upgrades raise {@link Catalog#clusterVersion} instead.
+ * @param advisoryLocks by session id, the last record of each session that holds any
  */
 public record ClusterState(
         long lastTimestamp,
@@ -52,9 +55,30 @@ public record ClusterState(
         long maxEarlyIdTime,
         int dataVersion,
         long outcomeGapTimestamp,
-        long acceptedGapTimestamp) {
+        long acceptedGapTimestamp,
+        @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks) {
+    public ClusterState {
+        advisoryLocks = Objects.requireNonNullElse(advisoryLocks, Map.of());
+    }
+
     public static final ClusterState INITIAL = new ClusterState(
-            0, Catalog.INITIAL, Topology.UNINITIALIZED, 0, 0, Map.of(), Map.of(), Set.of(), 0, 0, 0, 0, 0, 0, 0, 0);
+            0,
+            Catalog.INITIAL,
+            Topology.UNINITIALIZED,
+            0,
+            0,
+            Map.of(),
+            Map.of(),
+            Set.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            Map.of());
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -163,6 +187,7 @@ public record ClusterState(
         private int dataVersion = dataVersion();
         private long outcomeGapTimestamp = outcomeGapTimestamp();
         private long acceptedGapTimestamp = acceptedGapTimestamp();
+        private Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks = advisoryLocks();
 
         void apply(ControlRecord record) {
             switch (record) {
@@ -198,6 +223,9 @@ public record ClusterState(
                 case ControlRecord.SequenceAdvanced sequence ->
                     sequences = copyWith(sequences, sequence.sequenceId(), sequence.allocatedCount());
                 case ControlRecord.SessionFenced(String sessionId) -> fenceSession(sessionId);
+                case ControlRecord.AdvisoryLocksChanged changed ->
+                    advisoryLocks = copyWith(
+                            advisoryLocks, changed.sessionId(), changed.locks().isEmpty() ? null : changed);
                 case ControlRecord.RowsLocked _, ControlRecord.RangeStaged _ -> {}
             }
         }
@@ -214,6 +242,7 @@ public record ClusterState(
                 fencedSessionStart = Math.max(fencedSessionStart, startTimestamp.orElse(-1) + 1);
             }
             fencedSessionIds = sessionIds;
+            advisoryLocks = copyWith(advisoryLocks, sessionId, null);
         }
 
         ClusterState build(long timestamp) {
@@ -236,7 +265,8 @@ public record ClusterState(
                     maxEarlyIdTime,
                     dataVersion,
                     outcomeGapTimestamp,
-                    acceptedGapTimestamp);
+                    acceptedGapTimestamp,
+                    advisoryLocks);
         }
     }
 

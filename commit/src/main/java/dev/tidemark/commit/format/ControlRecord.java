@@ -116,7 +116,12 @@ public sealed interface ControlRecord {
     @Tag(0xA2638894)
     record SequenceAdvanced(int sequenceId, long allocatedCount) implements ControlRecord {}
 
-    /** Refuses all later transactions of the session. */
+    /** Replaces the advisory locks of a session, as its request {@code requestNumber} has asked. */
+    @Tag(0x6C0C0010)
+    record AdvisoryLocksChanged(String sessionId, long requestNumber, List<AdvisoryLock> locks)
+            implements ControlRecord {}
+
+    /** Refuses all later transactions of the session, and revokes its advisory locks. */
     @Tag(0xE6CFEA56)
     record SessionFenced(String sessionId) implements ControlRecord {}
 }

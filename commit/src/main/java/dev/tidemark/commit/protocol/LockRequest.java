@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.AdvisoryLock;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.Tag;
@@ -8,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request about row locks. The locks of one owner, which is a transaction, form one lease. An owner numbers its requests in ascending
+ * A request about row locks or advisory locks. The locks of one owner, which is a transaction or a session, form one lease. An owner numbers its requests in ascending
  * order, and a request that arrives after a later one has no effect.
  */
 public sealed interface LockRequest extends SequencerRequest {
@@ -20,7 +21,7 @@ public sealed interface LockRequest extends SequencerRequest {
 
     SqlError DEADLOCK = SqlError.of(
                     SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: deadlock detected while waiting for a row lock")
+                    "could not serialize access: deadlock detected while waiting for a lock")
             .withHint("Retry the transaction.");
 
     SqlError TOO_MANY_LOCKS = SqlError.of(
@@ -37,6 +38,7 @@ public sealed interface LockRequest extends SequencerRequest {
      * @param isSnapshotCurrent whether that snapshot was taken during the statement, so that a row whose locker has committed since
      *     was locked during the statement, and may be skipped
      * @param waitMicros how long the request may wait for a lock
+     * @param sessionOwnerId see {@link AdvisoryLockHolder#computeOwnerId}; {@code ownerId} for a transaction without a session
      */
     @Tag(0x6C0C0001)
     record Acquire(
@@ -48,7 +50,8 @@ public sealed interface LockRequest extends SequencerRequest {
             int rowCount,
             long readTimestamp,
             boolean isSnapshotCurrent,
-            long waitMicros)
+            long waitMicros,
+            long sessionOwnerId)
             implements LockRequest {}
 
     /** How the rows of one table are locked. */
@@ -65,4 +68,19 @@ public sealed interface LockRequest extends SequencerRequest {
     /** Extends the leases that have not ended. */
     @Tag(0x6C0C0003)
     record Renew(List<Long> ownerIds) implements LockRequest {}
+
+    /**
+     * Makes {@code locks} the advisory locks of a session. The response is {@link SequencerResponse.Done} or, with nothing changed,
+     * {@link SequencerResponse.LockUnavailable} after {@code waitMicros}.
+     */
+    @Tag(0x6C0C0011)
+    record HoldAdvisoryLocks(String sessionId, long number, List<AdvisoryLock> locks, long waitMicros)
+            implements LockRequest {
+        /** Each request and log record lists all locks of its session. */
+        public static final int MAX_LOCK_COUNT = 1_024;
+    }
+
+    /** Extends the leases of sessions with advisory locks. The response is {@link SequencerResponse.FencedSessions}. */
+    @Tag(0x6C0C0012)
+    record RenewSessions(List<String> sessionIds) implements LockRequest {}
 }

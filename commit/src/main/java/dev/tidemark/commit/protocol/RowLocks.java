@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param held present if the transaction has returned rows under locks
  * @param required present if a statement with a locking clause is evaluated at the commit timestamp
+ * @param advisoryHolder present if the session holds advisory locks, which must not have changed before the commit
  */
 public record RowLocks(
-        long ownerId, @Nullable Held held, @Nullable Required required) {
+        long ownerId,
+        @Nullable Held held,
+        @Nullable Required required,
+        @Nullable AdvisoryLockHolder advisoryHolder) {
+
     public static final SqlError LEASE_LOST = SqlError.of(
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access: this transaction lost its row locks, and another one may have locked one of the rows")

@@ -64,6 +64,10 @@ public sealed interface SequencerResponse {
     @Tag(0x6C0C0005)
     record LockUnavailable(int tableId, boolean mayWait) implements SequencerResponse {}
 
+    /** The answer to {@link LockRequest.RenewSessions}: those of its sessions that have lost their locks. */
+    @Tag(0x6C0C0013)
+    record FencedSessions(List<String> sessionIds) implements SequencerResponse {}
+
     /** The request may or may not have taken effect. */
     @Tag(0x4D5123CC)
     record Indeterminate() implements SequencerResponse {}

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.AdvisoryLockHolder;
 import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
@@ -27,7 +28,8 @@ final class LockManager {
 
     private static final long WAIT_EXPIRY_INTERVAL_MICROS = 10_000;
 
-    private final LockTable<Waiter> table = new LockTable<>(LockRequest.LEASE_MICROS);
+    private final LockTable<LockWaiter> table = new LockTable<>(LockRequest.LEASE_MICROS);
+    private final AdvisoryLockManager advisoryLocks;
     private final LockHistory history;
     private final Tail tail;
     private final EntryWriter entryWriter;
@@ -39,13 +41,15 @@ final class LockManager {
             LockRequest.Acquire request,
             CompletableFuture<SequencerResponse> recipient,
             long deadlineMicros,
-            int blockedTableId) {}
+            int blockedTableId)
+            implements LockWaiter {}
 
     LockManager(LockHistory history, Tail tail, EntryWriter entryWriter, SequencerClock clock) {
         this.history = history;
         this.tail = tail;
         this.entryWriter = entryWriter;
         this.clock = clock;
+        advisoryLocks = new AdvisoryLockManager(table, entryWriter, clock.getMonotonicMicros());
     }
 
     void submitRequest(LockRequest request, CompletableFuture<SequencerResponse> recipient) {
@@ -53,7 +57,7 @@ final class LockManager {
         long timestamp = entryWriter.takeTimestamp();
         switch (request) {
             case LockRequest.Acquire acquire -> {
-                table.openLease(acquire.ownerId(), timestamp, nowMicros);
+                table.openLease(acquire.ownerId(), acquire.sessionOwnerId(), timestamp, nowMicros);
                 if (table.recordRequest(acquire.ownerId(), acquire.number())) {
                     releaseLocks(acquire.ownerId(), acquire.releasedLocks());
                     serveAcquisition(new Waiter(acquire, recipient, nowMicros + acquire.waitMicros(), 0));
@@ -61,6 +65,18 @@ final class LockManager {
                     entryWriter.sendAfterCommit(recipient, new SequencerResponse.Indeterminate());
                 }
             }
+            case LockRequest.HoldAdvisoryLocks hold -> {
+                if (advisoryLocks.recordRequest(hold, nowMicros)) {
+                    endWait(AdvisoryLockHolder.computeOwnerId(hold.sessionId()));
+                    serveAcquisition(new AdvisoryLockManager.Waiter(hold, recipient, nowMicros + hold.waitMicros()));
+                } else {
+                    entryWriter.sendAfterCommit(recipient, new SequencerResponse.Indeterminate());
+                }
+            }
+            case LockRequest.RenewSessions(List<String> sessionIds) ->
+                entryWriter.sendAfterCommit(
+                        recipient,
+                        new SequencerResponse.FencedSessions(advisoryLocks.renewSessions(sessionIds, nowMicros)));
             case LockRequest.Release release -> {
                 if (table.recordRequest(release.ownerId(), release.number())) {
                     releaseLocks(release.ownerId(), release.locks());
@@ -81,7 +97,9 @@ final class LockManager {
             return;
         }
         while (table.findExpiredOwner(nowMicros) instanceof Long ownerId) {
-            releaseLocks(ownerId, null);
+            if (!advisoryLocks.tryExtendLease(ownerId, nowMicros)) {
+                releaseLocks(ownerId, null);
+            }
         }
         resumeWaiters();
         if (nowMicros >= nextWaitExpiryMicros) {
@@ -91,7 +109,7 @@ final class LockManager {
     }
 
     List<CompletableFuture<SequencerResponse>> listRecipients() {
-        return table.listWaiters().stream().map(Waiter::recipient).toList();
+        return table.listWaiters().stream().map(LockWaiter::recipient).toList();
     }
 
     /** Returns the response to a commit that other transactions' locks prevent, or null. */
@@ -101,6 +119,9 @@ final class LockManager {
                 && !table.hasLeaseSince(locks.ownerId(), held.grantTimestamp())
                 && (history.hasConflict(held) || findBlocked(locks.ownerId(), held.rows()) != null)) {
             return new SequencerResponse.Refused(RowLocks.LEASE_LOST);
+        }
+        if (locks.advisoryHolder() instanceof AdvisoryLockHolder holder && advisoryLocks.hasLostLocks(holder)) {
+            return new SequencerResponse.Refused(AdvisoryLockHolder.LOCKS_REVOKED);
         }
         if (!(locks.required() instanceof RowLocks.Required required)) {
             return null;
@@ -136,7 +157,7 @@ final class LockManager {
 
     /** Serves the requests whose locks have become available. Their responses can end the current entry. */
     void resumeWaiters() {
-        while (table.pollUnblockedWait() instanceof Waiter waiter) {
+        while (table.pollUnblockedWait() instanceof LockWaiter waiter) {
             serveAcquisition(waiter);
         }
     }
@@ -163,14 +184,17 @@ final class LockManager {
     }
 
     private void endWait(long ownerId) {
-        if (table.removeWait(ownerId) instanceof Waiter waiter) {
+        if (table.removeWait(ownerId) instanceof LockWaiter waiter) {
             entryWriter.sendAfterCommit(
                     waiter.recipient(), new SequencerResponse.LockUnavailable(waiter.blockedTableId(), true));
         }
     }
 
-    private void serveAcquisition(Waiter waiter) {
-        if (tryAcquire(waiter) instanceof SequencerResponse response) {
+    private void serveAcquisition(LockWaiter waiter) {
+        SequencerResponse response = waiter instanceof AdvisoryLockManager.Waiter advisory
+                ? advisoryLocks.tryHoldLocks(advisory, clock.getMonotonicMicros())
+                : tryAcquire((Waiter) waiter);
+        if (response != null) {
             entryWriter.sendAfterCommit(waiter.recipient(), response);
         }
     }

@@ -40,6 +40,7 @@ final class LockTable<W> {
     private final Long2ObjectOpenHashMap<List<Grant>> grantsByLockId = new Long2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap grantCountsByTableId = new Int2IntOpenHashMap();
     private final Map<Long, Wait<W>> waitsByOwnerId = new LinkedHashMap<>();
+    private final Map<Long, Wait<W>> waitsBySessionId = new HashMap<>();
 
     /** The oldest owner is first. */
     private final Map<Long, TreeSet<Wait<W>>> waitsByLockId = new HashMap<>();
@@ -54,12 +55,14 @@ final class LockTable<W> {
     private record Wait<W>(long ownerId, long startTimestamp, RowLock lock, long deadlineMicros, W waiter) {}
 
     private static final class Owner {
-        private final long startTimestamp;
+        private long startTimestamp;
+        private final long sessionId;
         private final Map<Grant, LongSet> lockIdsByGrant = new LinkedHashMap<>(2);
         private long deadlineMicros;
         private long lastRequestNumber;
 
-        Owner(long startTimestamp) {
+        Owner(long startTimestamp, long sessionId) {
+            this.sessionId = sessionId;
             this.startTimestamp = startTimestamp;
         }
     }
@@ -70,7 +73,12 @@ final class LockTable<W> {
 
     /** Starts the lease of {@code ownerId} at {@code timestamp} unless it has one, and renews it. */
     void openLease(long ownerId, long timestamp, long nowMicros) {
-        owners.computeIfAbsent(ownerId, _ -> new Owner(timestamp));
+        openLease(ownerId, ownerId, timestamp, nowMicros);
+    }
+
+    /** The owners with the same {@code sessionId} share a thread, so none of them releases a lock while one of them waits. */
+    void openLease(long ownerId, long sessionId, long timestamp, long nowMicros) {
+        owners.computeIfAbsent(ownerId, _ -> new Owner(timestamp, sessionId));
         renewLease(ownerId, nowMicros);
     }
 
@@ -81,6 +89,11 @@ final class LockTable<W> {
         }
         owner.lastRequestNumber = Math.max(owner.lastRequestNumber, number);
         return owner.lastRequestNumber == number;
+    }
+
+    /** Makes the later waits of {@code ownerId} follow those of the leases from before {@code timestamp}. */
+    void restartRank(long ownerId, long timestamp) {
+        getOwner(ownerId).startTimestamp = timestamp;
     }
 
     /** Has no effect on a lease that has ended. */
@@ -165,6 +178,7 @@ final class LockTable<W> {
         }
         Wait<W> wait = new Wait<>(ownerId, getOwner(ownerId).startTimestamp, lock, deadlineMicros, waiter);
         Verify.verify(waitsByOwnerId.put(ownerId, wait) == null, "owner %s is already waiting", ownerId);
+        waitsBySessionId.put(getOwner(ownerId).sessionId, wait);
         waitsByLockId.computeIfAbsent(lock.id(), _ -> new TreeSet<>(WAIT_ORDER)).add(wait);
         return true;
     }
@@ -180,6 +194,7 @@ final class LockTable<W> {
         if (wait == null) {
             return null;
         }
+        waitsBySessionId.remove(getOwner(ownerId).sessionId, wait);
         waitsByLockId.computeIfPresent(
                 wait.lock().id(), (_, waits) -> waits.remove(wait) && waits.isEmpty() ? null : waits);
         return wait.waiter();
@@ -219,12 +234,12 @@ final class LockTable<W> {
         ArrayDeque<Long> blockerIds =
                 new ArrayDeque<>(findBlockers(ownerId, lock).toList());
         while (!blockerIds.isEmpty()) {
-            long blockerId = blockerIds.remove();
-            if (blockerId == ownerId) {
+            long blockerId = getOwner(blockerIds.remove()).sessionId;
+            if (blockerId == getOwner(ownerId).sessionId) {
                 return true;
             }
-            if (visitedIds.add(blockerId) && waitsByOwnerId.get(blockerId) instanceof Wait<W> wait) {
-                findBlockers(blockerId, wait.lock()).forEach(blockerIds::add);
+            if (visitedIds.add(blockerId) && waitsBySessionId.get(blockerId) instanceof Wait<W> wait) {
+                findBlockers(wait.ownerId(), wait.lock()).forEach(blockerIds::add);
             }
         }
         return false;

@@ -34,7 +34,8 @@ class SessionFenceTest {
                 0,
                 0,
                 0,
-                0);
+                0,
+                Map.of());
         assertThat(full.isSessionFenced(SessionIds.createId("other", 100))).isFalse();
 
         ClusterState state = ClusterState.decode(

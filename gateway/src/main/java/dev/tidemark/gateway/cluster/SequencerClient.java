@@ -64,8 +64,8 @@ public final class SequencerClient {
         }
     }
 
-    /** Repeats a request whose loss only costs time until it takes effect, but for at most {@code timeoutMillis}. */
-    public void trySend(SequencerRequest request, long timeoutMillis) {
+    /** Repeats a request whose loss only costs time until it takes effect, but for at most {@code timeoutMillis}. Returns whether it has. */
+    public boolean trySend(SequencerRequest request, long timeoutMillis) {
         long deadlineNanos = platform.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         RetryPolicy retries = new RetryPolicy(platform, new Cancellation());
         for (long remainingMillis = timeoutMillis;
@@ -75,10 +75,11 @@ public final class SequencerClient {
                             .exceptionally(_ -> new SequencerResponse.Indeterminate())
                             .join()
                     instanceof SequencerResponse.Done) {
-                return;
+                return true;
             }
             retries.waitBeforeRetry("the log leader does not answer");
         }
+        return false;
     }
 
     /** Sends a request that is safe to repeat until it takes effect. */

@@ -11,6 +11,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.cluster.LeaderCaller;
@@ -51,6 +52,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     private final ClusterClient cluster;
     private final ReadCaches caches;
+    private final AdvisoryLockClient advisoryLocks;
     private final RowEstimates estimates = new RowEstimates();
     private final BooleanSupplier isNodeAccepted;
 
@@ -62,6 +64,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         this.services = services;
         cluster = services.cluster();
         caches = services.workers().caches();
+        advisoryLocks = new AdvisoryLockClient(cluster);
         this.isNodeAccepted = isNodeAccepted;
     }
 
@@ -142,13 +145,25 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
 
     @Override
     public @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
-        try (TransactionState state =
-                new TransactionState(services, new TransactionOptions(null, null, Long.MAX_VALUE, (name, _) -> {
-                    throw SqlException.createUnsupported("reading " + name + " in DDL");
-                }))) {
+        try (TransactionState state = new TransactionState(
+                services,
+                new TransactionOptions(
+                        null,
+                        null,
+                        Long.MAX_VALUE,
+                        (name, _) -> {
+                            throw SqlException.createUnsupported("reading " + name + " in DDL");
+                        },
+                        null,
+                        planned.session()))) {
             state.setCancellation(cancellation);
             return CatalogCommit.commitChange(state, planned);
         }
+    }
+
+    @Override
+    public AdvisoryLockClient getAdvisoryLocks() {
+        return advisoryLocks;
     }
 
     @Override

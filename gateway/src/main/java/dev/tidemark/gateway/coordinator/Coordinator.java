@@ -7,6 +7,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -63,7 +64,8 @@ public interface Coordinator {
                         writes,
                         id,
                         OutcomeSignature.createForDefinition(digest, List.of()),
-                        _ -> Optional.empty()),
+                        _ -> Optional.empty(),
+                        null),
                 cancellation);
     }
 
@@ -72,6 +74,8 @@ public interface Coordinator {
     CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation);
 
     OutcomeStore getOutcomes();
+
+    AdvisoryLockClient getAdvisoryLocks();
 
     /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
     long purgeOutcomes(long timestamp, Cancellation cancellation);

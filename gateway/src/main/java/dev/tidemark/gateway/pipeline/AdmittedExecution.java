@@ -60,7 +60,8 @@ public sealed class AdmittedExecution permits OpenTransaction {
                 resources.settings().getValues().replicaIndex(),
                 resources.settings().getCommitTimestamp(),
                 resources.systemRelations(),
-                resources.work()::runWithoutPermit);
+                resources.work()::runWithoutPermit,
+                resources.locks());
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */

@@ -99,13 +99,21 @@ public final class DdlCommitter {
             TransactionId earlierId = allocateId(resources.settings().peekRequestId());
             return commitWithEarlierWrites(
                     earlierId,
-                    new CatalogChange(catalog, writes, allocateId(peekRequestId()), createSignature(digest), rebaser));
+                    new CatalogChange(
+                            catalog,
+                            writes,
+                            allocateId(peekRequestId()),
+                            createSignature(digest),
+                            rebaser,
+                            resources.locks()));
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         TransactionId id = completesStatement ? allocateId(peekRequestId()) : runner.allocateInternalTransactionId();
         CommitReport report = resources
                 .coordinator()
-                .changeCatalog(new CatalogChange(catalog, writes, id, createSignature(digest), rebaser), cancellation);
+                .changeCatalog(
+                        new CatalogChange(catalog, writes, id, createSignature(digest), rebaser, resources.locks()),
+                        cancellation);
         if (report == null) {
             return null;
         }

@@ -198,6 +198,13 @@ final class OpenTransaction extends AdmittedExecution {
         return retainResult(result);
     }
 
+    void advanceSnapshot() {
+        runAdmitted(Phase.READING, selectWritePool(null), () -> {
+            transaction.advanceSnapshot(getCancellation());
+            return transaction;
+        });
+    }
+
     boolean isResubmission(WriteOptions options) {
         throwIfFailed();
         return transaction.isResubmission(options, getCancellation());

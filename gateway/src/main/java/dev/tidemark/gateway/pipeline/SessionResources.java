@@ -26,6 +26,7 @@ public record SessionResources(
         WorkAccount work,
         SessionSettings settings,
         SessionCatalog catalog,
+        SessionLocks locks,
         SessionActivity activity,
         MessageWriter writer,
         GatewayMetrics metrics,

@@ -237,6 +237,13 @@ public final class TransactionMachine {
         runner.bufferQueue(getMode());
     }
 
+    /** See {@link Transaction#advanceSnapshot}. The queue must be answered. */
+    public void advanceSnapshot() {
+        if (runner.hasOpenTransaction()) {
+            runner.getTransaction().advanceSnapshot();
+        }
+    }
+
     /** Evaluates the COPY that was just queued, because it must read its data before the session reads another message. */
     public void bufferCopy() {
         runner.bufferQueue(getMode());
@@ -454,6 +461,7 @@ public final class TransactionMachine {
         requireTransactionBlock("ROLLBACK TO SAVEPOINT");
         Savepoints.Savepoint savepoint = savepoints.truncateAfter(name);
         runner.rollBackTo(savepoint.bufferedCount());
+        resources.locks().releaseTransactionLocks(savepoint.number());
         settings.restoreSnapshot(savepoint.settings());
         state = State.EXPLICIT;
         return savepoint.number();
@@ -526,14 +534,20 @@ public final class TransactionMachine {
             state = State.FAILED;
             if (savepoints.isEmpty()) {
                 runner.abandonTransaction();
+                resources.locks().releaseTransactionLocks(0);
             }
         }
         return annotated;
     }
 
+    public void releaseSessionLocks() {
+        resources.locks().releaseSessionLocks();
+    }
+
     /** Rolls back when the session ends. Queued statements are dropped; none of them was acknowledged. */
     public void close() {
         runner.closeTransaction();
+        resources.locks().close();
     }
 
     private void commitTransaction(Ending ending) {
@@ -544,11 +558,13 @@ public final class TransactionMachine {
         }
         settings.commit();
         resetTransaction();
+        resources.locks().releaseTransactionLocks(0);
     }
 
     private void rollBackTransaction() {
         settings.rollBack();
         resetTransaction();
+        resources.locks().releaseTransactionLocks(0);
     }
 
     private void resetTransaction() {

@@ -150,5 +150,6 @@ final class CommandExecutor {
         settings.resetAll(machine.getPosition());
         store.closePortalsAndCursors();
         store.removeNamedStatements();
+        machine.releaseSessionLocks();
     }
 }

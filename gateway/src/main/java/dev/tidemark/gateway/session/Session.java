@@ -10,6 +10,7 @@ import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
 import dev.tidemark.gateway.pipeline.SessionCatalog;
+import dev.tidemark.gateway.pipeline.SessionLocks;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.settings.SessionSettings;
@@ -78,6 +79,7 @@ final class Session implements AutoCloseable {
                 work,
                 settings,
                 catalog,
+                new SessionLocks(services.coordinator(), activity),
                 activity,
                 writer,
                 services.metrics(),

@@ -177,6 +177,8 @@ final class StatementExecutor {
         ZoneId zone = getZone();
         ResultReceiver sender = (result, _) -> results.sendResult(portal, result, maxRowCount, zone);
         switch (portal.getPlan().getAction()) {
+            case Action.Query query
+            when query.sessionOutputs() != null -> executeSessionCalls(portal, query, context, maxRowCount, position);
             case Action.Query query -> {
                 if (compiled.localQuery() instanceof LocalQuery local) {
                     Row row = resources
@@ -206,6 +208,32 @@ final class StatementExecutor {
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
         }
+    }
+
+    private void executeSessionCalls(
+            Portal portal, Action.Query query, StatementContext context, int maxRowCount, Position position) {
+        machine.throwDeferredError(true);
+        List<Row> inputs = new ArrayList<>(1);
+        if (portal.getPlan().localQuery() instanceof LocalQuery local) {
+            inputs.add(local.evaluateRow(context, (_, current) -> current));
+        } else {
+            submitQuery(
+                    portal,
+                    query.asOf(),
+                    context,
+                    position,
+                    (result, _) -> inputs.addAll(SessionFunctionCalls.collectRows(
+                            result.rows(), resources.work().getResultMemory())));
+            machine.flushResults();
+        }
+        // The query may have been planned again.
+        List<Expression> outputs =
+                Objects.requireNonNull(((Action.Query) portal.getPlan().getAction()).sessionOutputs());
+        results.sendRows(
+                portal,
+                new SessionFunctionCalls(resources, machine).evaluateRows(outputs, inputs, context),
+                maxRowCount,
+                getZone());
     }
 
     private static StatementRole classifyStatement(CompiledStatement statement) {

@@ -6,6 +6,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a DDL statement.
@@ -19,7 +20,8 @@ public record CatalogChange(
         List<Statement> writes,
         TransactionId id,
         OutcomeSignature signature,
-        Function<Catalog, Optional<Catalog>> rebaser) {
+        Function<Catalog, Optional<Catalog>> rebaser,
+        @Nullable LockingSession session) {
     public boolean followsCatalog(Catalog latest) {
         return latest.version() + 1 == catalog.version();
     }
@@ -28,6 +30,7 @@ public record CatalogChange(
     public Optional<CatalogChange> rebaseOnto(Catalog latest) {
         return followsCatalog(latest)
                 ? Optional.of(this)
-                : rebaser.apply(latest).map(rebased -> new CatalogChange(rebased, writes, id, signature, rebaser));
+                : rebaser.apply(latest)
+                        .map(rebased -> new CatalogChange(rebased, writes, id, signature, rebaser, session));
     }
 }

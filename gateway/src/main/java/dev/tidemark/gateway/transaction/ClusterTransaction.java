@@ -130,6 +130,15 @@ public final class ClusterTransaction implements Transaction {
     }
 
     @Override
+    public void advanceSnapshot(Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        if (snapshot.findEvaluator() != null && writes == liveWrites) {
+            snapshot.openAnsweredEvaluator();
+            var _ = snapshot.tryAdvanceSnapshot();
+        }
+    }
+
+    @Override
     public void releaseLocks() {
         state.releaseLocks();
     }

@@ -252,7 +252,10 @@ final class CommitRound {
                     }
                     evaluator.moveTo(refreshSnapshot());
                 }
-                case SequencerResponse.Done _, SequencerResponse.OlderClaims _, SequencerResponse.LocksGranted _ ->
+                case SequencerResponse.Done _,
+                        SequencerResponse.OlderClaims _,
+                        SequencerResponse.LocksGranted _,
+                        SequencerResponse.FencedSessions _ ->
                     throw new IllegalStateException(
                             "the response to a commit request belongs to another kind of request");
             }

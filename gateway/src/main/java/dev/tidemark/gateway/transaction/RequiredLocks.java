@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.protocol.AdvisoryLockHolder;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.gateway.statement.LockingClauses;
+import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
@@ -42,6 +44,17 @@ final class RequiredLocks {
     /** Returns what the next attempt says about locks, if anything. */
     @Nullable
     RowLocks describeLocks() {
+        RowLocks rowLocks = describeRowLocks();
+        if (!(state.getOptions().session() instanceof LockingSession session
+                && session.findHolder() instanceof AdvisoryLockHolder holder)) {
+            return rowLocks;
+        }
+        return rowLocks == null
+                ? new RowLocks(0, null, null, holder)
+                : new RowLocks(rowLocks.ownerId(), rowLocks.held(), rowLocks.required(), holder);
+    }
+
+    private @Nullable RowLocks describeRowLocks() {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
         Set<Integer> tableIds = new TreeSet<>();
         List<Rows> rows = new ArrayList<>(0);

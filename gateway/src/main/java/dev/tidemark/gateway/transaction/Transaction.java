@@ -52,6 +52,13 @@ public interface Transaction extends ClusterExecution {
      */
     Statement lockRows(Statement statement, @Nullable WriteOptions options, Cancellation cancellation);
 
+    /**
+     * Moves the snapshot, if there is one, past the commits of a lock's last holder. An open cursor or DDL can prevent that.
+     *
+     * @throws SqlException 40001, which no savepoint undoes, if an earlier result does not hold there
+     */
+    default void advanceSnapshot(Cancellation cancellation) {}
+
     /** Releases the row locks of a transaction that has ended, before its cursors are closed. */
     void releaseLocks();
 

@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.RetryPolicy;
+import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.sql.syntax.LockingClause;
 import dev.tidemark.transport.TransportException;
@@ -138,7 +139,7 @@ final class TransactionLocks {
     /** Returns what a commit request says about locks, or null if there is nothing to check or release. */
     @Nullable
     RowLocks describeLocks(RowLocks.@Nullable Required required) {
-        return hasLease || required != null ? new RowLocks(ownerId, describeConfirmedLocks(), required) : null;
+        return hasLease || required != null ? new RowLocks(ownerId, describeConfirmedLocks(), required, null) : null;
     }
 
     /** Releases all locks. */
@@ -190,7 +191,8 @@ final class TransactionLocks {
                 batch.rowCount(),
                 batch.readTimestamp(),
                 batch.isSnapshotCurrent(),
-                waitMicros);
+                waitMicros,
+                state.getOptions().session() instanceof LockingSession session ? session.getOwnerId() : ownerId);
         SequencerResponse[] response = {new SequencerResponse.Indeterminate()};
         Runnable call = () -> {
             try {

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.gateway.statement.LockingSession;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -22,13 +23,14 @@ public record TransactionOptions(
         long lastCommitTimestamp,
 
         BiFunction<String, Row, List<Row>> systemRelations,
-        @Nullable Consumer<Runnable> leaseWaitRunner) {
+        @Nullable Consumer<Runnable> leaseWaitRunner,
+        @Nullable LockingSession session) {
     /** Creates the options of a transaction that belongs to no session. */
     public TransactionOptions(
             @Nullable Long asOfTimestamp,
             @Nullable Integer replicaIndex,
             long lastCommitTimestamp,
             BiFunction<String, Row, List<Row>> systemRelations) {
-        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null);
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null);
     }
 }

@@ -15,9 +15,11 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.LockingClauses;
+import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.transaction.LedgerModel.Operation;
@@ -45,7 +47,7 @@ final class SimulatedClient {
     private static final WriteOptions SPLIT = new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false);
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS =
-            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run);
+            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null);
 
     /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
@@ -142,6 +144,20 @@ final class SimulatedClient {
         try (Transaction transaction = coordinator.beginTransaction(OPTIONS)) {
             return PipelineStep.commitSteps(transaction, steps, createId(false), new Cancellation());
         }
+    }
+
+    /** Commits {@code sql}, a write without parameters, under the advisory locks of {@code session}. */
+    CommitReport executeUnderLocks(String sql, LockingSession session) {
+        TransactionId id = createId(true);
+        try (Transaction transaction = coordinator.beginTransaction(
+                new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, session))) {
+            return PipelineStep.commitSteps(
+                    transaction, List.of(new PipelineStep(createStatement(sql), id, true)), id, new Cancellation());
+        }
+    }
+
+    AdvisoryLockClient getAdvisoryLocks() {
+        return coordinator.getAdvisoryLocks();
     }
 
     /** Returns an open transaction that holds the blind write {@code sql}. */

@@ -51,6 +51,7 @@ public final class BindContext {
     private final ImplicitReferences implicitReferences = new ImplicitReferences();
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
+    private final SessionCalls sessionCalls = new SessionCalls();
     private final RowOrders rowOrders = new RowOrders(planning);
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
@@ -171,6 +172,10 @@ public final class BindContext {
 
     Functions getFunctions() {
         return functions;
+    }
+
+    public SessionCalls getSessionCalls() {
+        return sessionCalls;
     }
 
     VolatileCalls getVolatileCalls() {

@@ -79,7 +79,9 @@ final class CallBinder {
                     operands.getFirst().type());
         }
         if (!Functions.isSetReturning(name)) {
-            return binder.seedVolatileCalls(context.getFunctions().resolveFunction(name, arguments));
+            Expression call = context.getFunctions().resolveFunction(name, arguments);
+            context.getSessionCalls().noteCall(call);
+            return binder.seedVolatileCalls(call);
         }
         if (!clause.allowsSetFunctions()) {
             throw new SqlException(

@@ -103,7 +103,10 @@ public final class ConstantFolder {
                 return false;
             }
         }
-        return !Intrinsics.readsContext(node) && !node.equals(Entropy.UNSEEDED) && !Sleep.isCall(node);
+        return !Intrinsics.readsContext(node)
+                && !node.equals(Entropy.UNSEEDED)
+                && !Sleep.isCall(node)
+                && !SessionFunctions.isCall(node);
     }
 
     /** {@code absorbing} is the operand value that decides the result: false for AND, true for OR. */

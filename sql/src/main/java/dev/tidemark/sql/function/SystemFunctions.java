@@ -40,9 +40,9 @@ final class SystemFunctions {
                 (Boolean includesImplicit) ->
                         includesImplicit ? Row.of(ObjectIds.SEARCH_PATH.toArray()) : Row.of("public"));
         registry.defineConstant("pg_is_in_recovery():bool", false);
-        // Connection pools call this on reset. No advisory lock can be held, so there is none to release.
+
         registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
-        registry.defineConstant("pg_advisory_unlock_all():void", "");
+        SessionFunctions.defineAll(registry);
         registry.defineNullable("format_type(oid,int4):text", arguments -> {
             if (!(arguments.getNullable(0) instanceof Long oid)) {
                 return null;

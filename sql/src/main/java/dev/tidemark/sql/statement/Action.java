@@ -20,8 +20,13 @@ public sealed interface Action {
      *
      * @param asOf the bigint timestamp of {@code AS OF}
      * @param settingChanges the {@code set_config} calls, which the session applies when it runs the query
+     * @param sessionOutputs present if the result calls {@code SessionFunctions}: its columns, over a row of {@code plan}
      */
-    record Query(StatementPlan.Query plan, @Nullable Expression asOf, List<SettingChange> settingChanges)
+    record Query(
+            StatementPlan.Query plan,
+            @Nullable Expression asOf,
+            List<SettingChange> settingChanges,
+            @Nullable List<Expression> sessionOutputs)
             implements Action {}
 
     /** INSERT, UPDATE, DELETE or TRUNCATE of one table. The rows of {@code pastSource} are the plan's {@code Input}. */

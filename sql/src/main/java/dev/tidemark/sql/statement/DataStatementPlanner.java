@@ -9,6 +9,7 @@ import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.binder.SessionCalls;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -127,6 +128,9 @@ final class DataStatementPlanner {
             }
             case DataStatement.Explain explain -> {
                 Action action = planAction(explain.statement());
+                if (explain.analyze() && action instanceof Action.Query query && query.sessionOutputs() != null) {
+                    throw SqlException.createUnsupported("EXPLAIN ANALYZE of an advisory lock function");
+                }
                 columns = EXPLAIN_COLUMNS;
                 yield new Action.Explain(
                         action,
@@ -208,12 +212,20 @@ final class DataStatementPlanner {
 
     private Action planSelect(DataStatement.Select select) {
         List<Action.SettingChange> changes = new ArrayList<>();
-        BoundQuery query = bindRead(extractSettingChanges(select.query(), changes));
+        QueryNode node = extractSettingChanges(select.query(), changes);
+        context.getSessionCalls().enable();
+        BoundQuery query = bindRead(node);
+        SessionCalls.Split split = context.getSessionCalls().splitQuery(query);
+        if (split.outputs() != null && !changes.isEmpty()) {
+            throw SqlException.createUnsupported("set_config beside an advisory lock function");
+        }
+        callsSystemFunction |= split.outputs() != null;
         if (select.asOf() != null) {
             refuseLocks("AS OF");
         }
         columns = describeColumns(query);
-        return new Action.Query(planQuery(query), bindTimestamp(select.asOf(), "AS OF"), changes);
+        return new Action.Query(
+                planQuery(split.query()), bindTimestamp(select.asOf(), "AS OF"), changes, split.outputs());
     }
 
     /** In a SELECT without clauses, replaces each column that is a {@code set_config} call by its value, and adds the call to {@code changes}. */

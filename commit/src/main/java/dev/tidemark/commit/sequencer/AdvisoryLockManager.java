@@ -1,0 +1,186 @@
+package dev.tidemark.commit.sequencer;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import dev.tidemark.commit.format.AdvisoryLock;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.protocol.AdvisoryLockHolder;
+import dev.tidemark.commit.protocol.LockRequest;
+import dev.tidemark.commit.protocol.RowLock;
+import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.syntax.LockingClause;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests for advisory locks. The locks are in the log, so a new sequencer starts with them; their leases and waits are in the
+ * {@link LockTable}, with those of rows. A session loses a lock only by its own request, or by the record that fences it. Not thread-safe.
+ */
+final class AdvisoryLockManager {
+    /** No table has this id. */
+    private static final int TABLE_ID = 0;
+
+    /** Each change copies the map of all holders in the {@link ClusterState}. */
+    private static final int MAX_LOCK_COUNT = 16_384;
+
+    /** Revocation ends a session, so it takes several timeouts of its lease. A pause of the leader, however long, counts as one. */
+    private static final int MAX_TIMEOUT_COUNT = 3;
+
+    private final LockTable<LockWaiter> table;
+    private final EntryWriter entryWriter;
+    private final Map<Long, Session> sessionsByOwnerId = new HashMap<>();
+    private int lockCount;
+
+    record Waiter(
+            LockRequest.HoldAdvisoryLocks request, CompletableFuture<SequencerResponse> recipient, long deadlineMicros)
+            implements LockWaiter {
+        @Override
+        public int blockedTableId() {
+            return TABLE_ID;
+        }
+    }
+
+    /** It remains after its last lock until its lease times out, so that its delayed requests have no effect. */
+    private static final class Session {
+        final String id;
+        final long ownerId;
+        Set<AdvisoryLock> locks = Set.of();
+        long lastRequestNumber;
+        int timeoutCount;
+
+        /** Whether its next request repeats one that has waited, and so keeps its rank among the waiters. */
+        boolean isWaiting;
+
+        Session(String id) {
+            this.id = id;
+            ownerId = AdvisoryLockHolder.computeOwnerId(id);
+        }
+    }
+
+    AdvisoryLockManager(LockTable<LockWaiter> table, EntryWriter entryWriter, long nowMicros) {
+        this.table = table;
+        this.entryWriter = entryWriter;
+        for (ControlRecord.AdvisoryLocksChanged record :
+                entryWriter.getState().advisoryLocks().values()) {
+            Session session = openSession(record.sessionId(), nowMicros);
+            session.lastRequestNumber = record.requestNumber();
+            replaceLocks(session, record.locks());
+        }
+    }
+
+    /** Renews the lease of the session of {@code request}, and returns false if that has sent a later request. */
+    boolean recordRequest(LockRequest.HoldAdvisoryLocks request, long nowMicros) {
+        Session session = openSession(request.sessionId(), nowMicros);
+        session.lastRequestNumber = Math.max(session.lastRequestNumber, request.number());
+        return session.lastRequestNumber == request.number();
+    }
+
+    /** Returns null if the request waits. */
+    @Nullable
+    SequencerResponse tryHoldLocks(Waiter waiter, long nowMicros) {
+        LockRequest.HoldAdvisoryLocks request = waiter.request();
+        Session session = openSession(request.sessionId(), nowMicros);
+        if (entryWriter.getState().isSessionFenced(session.id)) {
+            replaceLocks(session, List.of());
+            return new SequencerResponse.Refused(AdvisoryLockHolder.LOCKS_REVOKED);
+        }
+        if (lockCount - session.locks.size() + request.locks().size() > MAX_LOCK_COUNT) {
+            return new SequencerResponse.Refused(SqlError.of(
+                    SqlState.INSUFFICIENT_RESOURCES, "sessions already hold " + MAX_LOCK_COUNT + " advisory locks"));
+        }
+        for (AdvisoryLock lock : request.locks()) {
+            if (!session.locks.contains(lock) && table.isBlocked(session.ownerId, toRowLock(lock))) {
+                if (request.waitMicros() == 0) {
+                    return new SequencerResponse.LockUnavailable(TABLE_ID, false);
+                }
+                if (!session.isWaiting) {
+                    table.restartRank(session.ownerId, entryWriter.takeTimestamp());
+                }
+                session.isWaiting = true;
+                return table.tryWait(session.ownerId, toRowLock(lock), waiter.deadlineMicros(), waiter)
+                        ? null
+                        : new SequencerResponse.Refused(LockRequest.DEADLOCK);
+            }
+        }
+        if (!session.locks.equals(Set.copyOf(request.locks()))) {
+            replaceLocks(session, request.locks());
+            entryWriter.appendControl(
+                    new ControlRecord.AdvisoryLocksChanged(session.id, request.number(), request.locks()));
+        }
+        session.isWaiting = false;
+        return new SequencerResponse.Done(entryWriter.takeTimestamp(), 0);
+    }
+
+    /** Returns those of {@code sessionIds} that are fenced, and renews the leases of the others. */
+    List<String> renewSessions(List<String> sessionIds, long nowMicros) {
+        List<String> fencedIds = new ArrayList<>();
+        for (String sessionId : sessionIds) {
+            Session session = openSession(sessionId, nowMicros);
+            if (entryWriter.getState().isSessionFenced(sessionId)) {
+                replaceLocks(session, List.of());
+                fencedIds.add(sessionId);
+            }
+        }
+        return fencedIds;
+    }
+
+    /** Handles a timeout of the lease of {@code ownerId}. Returns false if the caller must end that lease. */
+    boolean tryExtendLease(long ownerId, long nowMicros) {
+        if (!(sessionsByOwnerId.get(ownerId) instanceof Session session)) {
+            return false;
+        }
+        if (++session.timeoutCount < MAX_TIMEOUT_COUNT) {
+            table.renewLease(ownerId, nowMicros);
+            return true;
+        }
+        if (!session.locks.isEmpty()) {
+            entryWriter.takeTimestamp();
+            entryWriter.appendControl(new ControlRecord.SessionFenced(session.id));
+            replaceLocks(session, List.of());
+        }
+        sessionsByOwnerId.remove(ownerId);
+        return false;
+    }
+
+    /** Returns whether the locks of {@code holder} have been revoked, or it has changed them after sending its commit request. */
+    boolean hasLostLocks(AdvisoryLockHolder holder) {
+        ControlRecord.AdvisoryLocksChanged current =
+                entryWriter.getState().advisoryLocks().get(holder.sessionId());
+        return current == null || current.requestNumber() > holder.requestNumber();
+    }
+
+    private Session openSession(String sessionId, long nowMicros) {
+        Session session = sessionsByOwnerId.computeIfAbsent(
+                AdvisoryLockHolder.computeOwnerId(sessionId), _ -> new Session(sessionId));
+        session.timeoutCount = 0;
+        table.openLease(session.ownerId, entryWriter.getLastTimestamp(), nowMicros);
+        return session;
+    }
+
+    private void replaceLocks(Session session, List<AdvisoryLock> locks) {
+        Set<AdvisoryLock> newLocks = ImmutableSet.copyOf(locks);
+        Sets.difference(session.locks, newLocks).forEach(lock -> table.releaseLock(session.ownerId, toRowLock(lock)));
+        Sets.difference(newLocks, session.locks).forEach(lock -> table.grantLock(session.ownerId, toRowLock(lock)));
+        lockCount += newLocks.size() - session.locks.size();
+        session.locks = newLocks;
+    }
+
+    /** The ids are hashes, like those of rows, and as unlikely to equal one. */
+    private static RowLock toRowLock(AdvisoryLock lock) {
+        long id = Hashing.murmur3_128()
+                .newHasher()
+                .putLong(lock.key())
+                .putBoolean(lock.isPair())
+                .hash()
+                .asLong();
+        return new RowLock(TABLE_ID, id, lock.isShared() ? LockingClause.Mode.SHARE : LockingClause.Mode.UPDATE);
+    }
+}

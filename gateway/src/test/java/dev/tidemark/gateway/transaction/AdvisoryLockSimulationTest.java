@@ -1,0 +1,213 @@
+package dev.tidemark.gateway.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.format.AdvisoryLock;
+import dev.tidemark.commit.outcome.SessionIds;
+import dev.tidemark.commit.protocol.AdvisoryLockHolder;
+import dev.tidemark.commit.protocol.LockRequest;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.cluster.AdvisoryLockClient;
+import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.LockingSession;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Sessions write under advisory locks, on the real lock clients and sequencer. Some seeds lose messages and change leaders. In the others
+ * gateways stop their renewals, and their sessions write late. No write may commit while another session holds a conflicting lock.
+ */
+class AdvisoryLockSimulationTest {
+    private static final int SESSION_COUNT = 4;
+    private static final int ROUND_COUNT = 6;
+    private static final int KEY_COUNT = 3;
+    private static final long MAX_THINK_NANOS = 20_000_000;
+    private static final long LEASE_NANOS = TimeUnit.MICROSECONDS.toNanos(LockRequest.LEASE_MICROS);
+    private static final long WAIT_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    private enum Event {
+        UNAVAILABLE_LOCK,
+        DEADLOCK,
+        RENEWED_LEASE,
+        REFUSED_WRITE
+    }
+
+    /** A session has held {@code lock} from its grant to its last commit under it. */
+    private record Hold(String sessionId, AdvisoryLock lock, long startTimestamp, long endTimestamp) {
+        boolean conflictsWith(Hold other) {
+            return !sessionId.equals(other.sessionId)
+                    && lock.key() == other.lock.key()
+                    && !(lock.isShared() && other.lock.isShared())
+                    && startTimestamp < other.endTimestamp
+                    && other.startTimestamp < endTimestamp;
+        }
+    }
+
+    @Test
+    void holdersExcludeEachOtherAcrossLeadersAndRevocations() {
+        Long onlySeed = Long.getLong("simulation.seed");
+        LongStream seeds =
+                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 150));
+        Set<Event> events = seeds.parallel()
+                .mapToObj(AdvisoryLockSimulationTest::runSimulation)
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
+        if (onlySeed == null) {
+            assertThat(events).containsExactlyInAnyOrder(Event.values());
+        }
+    }
+
+    private static Set<Event> runSimulation(long seed) {
+        try {
+            return new Simulation(seed).run();
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
+        }
+    }
+
+    private static final class Simulation {
+        private final SimulatedPlatform platform;
+        private final SplittableRandom random;
+        private final SimulatedCluster cluster;
+        private final SimulatedGateway gateway;
+        private final boolean hasFaults;
+        private final Set<Event> events = EnumSet.noneOf(Event.class);
+        private final List<Hold> holds = new ArrayList<>();
+        private int clientCount;
+
+        Simulation(long seed) {
+            platform = new SimulatedPlatform(seed);
+            random = platform.getRandom();
+            cluster = SimulatedCluster.createWithRandomShards(platform, 1 << 20);
+            gateway = new SimulatedGateway(platform, cluster, RequestLimits.DEFAULT, new HashMap<>());
+            hasFaults = random.nextBoolean();
+        }
+
+        Set<Event> run() {
+            runPhase(1, () -> connect().executeDdl("CREATE TABLE writes (n bigint)"));
+            cluster.setFaultProbability(hasFaults ? 0.04 : 0);
+            runPhase(SESSION_COUNT, () -> {
+                Session session = new Session();
+                for (int round = 0; round < ROUND_COUNT; round++) {
+                    session = session.runRound() ? session : new Session();
+                }
+            });
+            cluster.setFaultProbability(0);
+            holds.forEach(
+                    hold -> assertThat(holds).as("locks that overlap %s", hold).noneMatch(hold::conflictsWith));
+            runPhase(1, () -> {
+                Session session = new Session();
+                for (int key = 0; key < KEY_COUNT; key++) {
+                    assertThat(session.lease.tryAcquire(
+                                    new AdvisoryLock(key, false, false),
+                                    4 * LockRequest.LEASE_MICROS,
+                                    new Cancellation()))
+                            .isTrue();
+                }
+                session.lease.retainLocks(_ -> false);
+            });
+            return events;
+        }
+
+        private void runPhase(int actorCount, Runnable actor) {
+            IntStream.range(0, actorCount).forEach(_ -> platform.runInBackground(actor));
+            platform.runUntilIdle(TimeUnit.MINUTES.toNanos(4));
+        }
+
+        private SimulatedClient connect() {
+            SimulatedClient client = new SimulatedClient(
+                    "client" + clientCount++,
+                    platform,
+                    cluster,
+                    gateway,
+                    new SimulatedHistory(),
+                    OperationSource.TABLES);
+            client.connect();
+            return client;
+        }
+
+        /** It has two coordinators, so that it can write after the one that renews its lease has stopped. */
+        private final class Session implements LockingSession {
+            private final String id = SessionIds.createId("session" + clientCount++, 1);
+            private final SimulatedClient renewer = connect();
+            private final SimulatedClient writer = connect();
+            private final AdvisoryLockClient.Lease lease =
+                    renewer.getAdvisoryLocks().openLease(id, () -> {});
+
+            @Override
+            public long getOwnerId() {
+                return AdvisoryLockHolder.computeOwnerId(id);
+            }
+
+            @Override
+            public AdvisoryLockHolder findHolder() {
+                return lease.findHolder();
+            }
+
+            /** Takes one or two locks, writes, and releases them. Returns false if the session has ended. */
+            boolean runRound() {
+                Map<AdvisoryLock, Long> grantTimestamps = acquireLocks();
+                boolean isStopped = false;
+                if (!grantTimestamps.isEmpty()) {
+                    long delayNanos = random.nextLong(MAX_THINK_NANOS);
+                    if (!hasFaults && platform.drawChance(0.02)) {
+                        isStopped = random.nextBoolean();
+                        delayNanos = random.nextLong(2 * LEASE_NANOS, 5 * LEASE_NANOS);
+                        if (isStopped) {
+                            renewer.closeCoordinator();
+                        } else {
+                            events.add(Event.RENEWED_LEASE);
+                        }
+                    }
+                    platform.sleep(delayNanos, new Cancellation());
+                    CommitReport report = writer.executeUnderLocks("INSERT INTO writes VALUES (1)", this);
+                    if (isStopped && AdvisoryLockHolder.LOCKS_REVOKED.equals(report.error())) {
+                        events.add(Event.REFUSED_WRITE);
+                    } else {
+                        assertThat(report.error()).isNull();
+                        grantTimestamps.forEach((lock, timestamp) -> holds.add(new Hold(
+                                id, lock, timestamp, report.timestamps().getFirst())));
+                    }
+                }
+                if (!isStopped) {
+                    lease.retainLocks(_ -> false);
+                }
+                return !isStopped;
+            }
+
+            private Map<AdvisoryLock, Long> acquireLocks() {
+                Map<AdvisoryLock, Long> grantTimestamps = new LinkedHashMap<>();
+                try {
+                    for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
+                        AdvisoryLock lock =
+                                new AdvisoryLock(random.nextInt(KEY_COUNT), false, platform.drawChance(0.3));
+                        long timeoutMicros = platform.drawChance(0.3) ? random.nextInt(2) * 5_000L : WAIT_MICROS;
+                        if (lease.tryAcquire(lock, timeoutMicros, new Cancellation())) {
+                            grantTimestamps.putIfAbsent(lock, cluster.getState().lastTimestamp());
+                        } else {
+                            assertThat(timeoutMicros).isLessThan(WAIT_MICROS);
+                            events.add(Event.UNAVAILABLE_LOCK);
+                        }
+                    }
+                } catch (SqlException e) {
+                    assertThat(e.getError()).isEqualTo(LockRequest.DEADLOCK);
+                    events.add(Event.DEADLOCK);
+                }
+                return grantTimestamps;
+            }
+        }
+    }
+}

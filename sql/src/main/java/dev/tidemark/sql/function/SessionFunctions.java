@@ -1,0 +1,82 @@
+package dev.tidemark.sql.function;
+
+import dev.tidemark.sql.expression.Expression;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * The functions with an effect on their session. No plan contains them, because a plan may evaluate an expression any number of times, on any
+ * node. They are accepted in the select list of a statement's outermost query, which the session evaluates once for each row.
+ */
+public final class SessionFunctions {
+    /** Bound while a session evaluates such a select list. */
+    public static final ScopedValue<Handler> HANDLER = ScopedValue.newInstance();
+
+    private static final String VOID = "";
+    private static final Pattern NAME = Pattern.compile("pg_(try_)?advisory_\\w+");
+
+    private SessionFunctions() {}
+
+    /** The session of the statement. */
+    public interface Handler {
+        /** Returns false if the lock is not available and the call may not wait. */
+        boolean acquireLock(LockKey key, boolean endsWithTransaction, boolean mayWait);
+
+        /** Returns false if the session does not hold the lock. */
+        boolean releaseLock(LockKey key);
+
+        void releaseAllLocks();
+    }
+
+    /** An advisory lock, whose {@code key} consists of two integers if {@code isPair}. */
+    public record LockKey(long key, boolean isPair, boolean isShared) {}
+
+    public static boolean isCall(Expression node) {
+        return node instanceof Expression.Call call
+                && call.function().startsWith("pg_")
+                && NAME.matcher(call.function()).lookingAt();
+    }
+
+    static void defineAll(FunctionRegistry registry) {
+        for (boolean isShared : List.of(false, true)) {
+            String suffix = isShared ? "_shared" : "";
+            for (boolean endsWithTransaction : List.of(false, true)) {
+                String name = "advisory_" + (endsWithTransaction ? "xact_lock" : "lock") + suffix;
+                defineLockFunction(registry, "pg_" + name, "void", isShared, key -> {
+                    var _ = HANDLER.get().acquireLock(key, endsWithTransaction, true);
+                    return VOID;
+                });
+                defineLockFunction(
+                        registry,
+                        "pg_try_" + name,
+                        "bool",
+                        isShared,
+                        key -> HANDLER.get().acquireLock(key, endsWithTransaction, false));
+            }
+            defineLockFunction(
+                    registry,
+                    "pg_advisory_unlock" + suffix,
+                    "bool",
+                    isShared,
+                    key -> HANDLER.get().releaseLock(key));
+        }
+        registry.defineVariadic("pg_advisory_unlock_all():void", _ -> {
+            HANDLER.get().releaseAllLocks();
+            return VOID;
+        });
+    }
+
+    private static void defineLockFunction(
+            FunctionRegistry registry,
+            String name,
+            String resultType,
+            boolean isShared,
+            Function<LockKey, Object> body) {
+        registry.define(name + "(int8):" + resultType, (Long key) -> body.apply(new LockKey(key, false, isShared)));
+        registry.define(
+                name + "(int4,int4):" + resultType,
+                (Long high, Long low) -> body.apply(
+                        new LockKey(high << Integer.SIZE | Integer.toUnsignedLong(low.intValue()), true, isShared)));
+    }
+}
