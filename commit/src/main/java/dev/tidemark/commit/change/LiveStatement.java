@@ -269,7 +269,12 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Sets what the statement reads from. The overlay of the earlier statements is different in every pass. */
     void setSource(DataSource newSource) {
-        inputs.setSource(schema == null ? newSource : schema.adaptSource(newSource));
+        inputs.setSource(adaptSource(newSource));
+    }
+
+    /** Returns {@code source} with the tables that the plan expects. */
+    DataSource adaptSource(DataSource source) {
+        return schema == null ? source : schema.adaptSource(source);
     }
 
     /** Sets the catalog whose tables the source has, and the updates belong to. */

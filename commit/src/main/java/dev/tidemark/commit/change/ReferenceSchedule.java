@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.reference.DeferredChecks;
 import dev.tidemark.commit.reference.ReferenceEnforcer;
 import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.SqlError;
@@ -8,7 +9,6 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.plan.ConstraintTiming;
 import dev.tidemark.sql.plan.StatementPlan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -95,19 +95,34 @@ final class ReferenceSchedule {
     /** Returns the deferred violation of the transaction that ends with the statement at {@code index}. {@code source} includes its changes. */
     @Nullable
     SqlError checkTransaction(int index, DataSource source, long timestamp) {
-        return checkDeferredKeys(findStartIndex(index), index + 1, _ -> true, source, timestamp);
+        int startIndex = findStartIndex(index);
+        // Its catalog has the tables and columns of all keys that are still pending.
+        LiveStatement lastWrite = statements.subList(startIndex, index + 1).reversed().stream()
+                .filter(statement -> isVisible(statement, index + 1) && statement.hasUncommittedSchema())
+                .findFirst()
+                .orElse(null);
+        return checkDeferredKeys(
+                startIndex,
+                index + 1,
+                _ -> true,
+                lastWrite == null ? source : lastWrite.adaptSource(source),
+                timestamp);
     }
 
     private @Nullable SqlError checkDeferredKeys(
             int startIndex, int readerIndex, Predicate<ForeignKey> isDue, DataSource source, long timestamp) {
-        List<ReferenceEnforcer> enforcers = new ArrayList<>();
+        DeferredChecks pending = new DeferredChecks();
         for (LiveStatement statement : statements.subList(startIndex, readerIndex)) {
-            if (isVisible(statement, readerIndex)
-                    && statement.findReferences() instanceof ReferenceEnforcer references) {
-                enforcers.add(references);
+            if (!isVisible(statement, readerIndex)) {
+                continue;
+            }
+            if (statement.findReferences() instanceof ReferenceEnforcer references) {
+                pending.addChecks(references, isDue);
+            } else if (findTiming(statement) instanceof ConstraintTiming timing && timing.precedesDdl()) {
+                pending.removeChecks(key -> timing.appliesTo(key.name()));
             }
         }
-        return ReferenceEnforcer.findDeferredViolation(enforcers, isDue, source, timestamp, memory);
+        return pending.findViolation(source, timestamp, memory);
     }
 
     private boolean isDeferred(ForeignKey key, int index) {
@@ -119,6 +134,7 @@ final class ReferenceSchedule {
             LiveStatement statement = statements.get(timingIndex);
             if (isVisible(statement, index)
                     && findTiming(statement) instanceof ConstraintTiming timing
+                    && !timing.precedesDdl()
                     && timing.appliesTo(key.name())) {
                 return timing.deferred();
             }

@@ -13,10 +13,7 @@ import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -106,37 +103,8 @@ public final class ReferenceEnforcer implements AutoCloseable {
         return null;
     }
 
-    /**
-     * Returns the first violation that the changes of {@code enforcers} have left of the foreign keys that satisfy {@code isDue}.
-     * Unlike elsewhere, {@code source} must include those changes.
-     */
-    public static @Nullable SqlError findDeferredViolation(
-            List<ReferenceEnforcer> enforcers,
-            Predicate<ForeignKey> isDue,
-            DataSource source,
-            long timestamp,
-            MemoryContext parentMemory) {
-        try (MemoryContext memory = parentMemory.createChild()) {
-            Map<List<Object>, LinkCheck> merged = new LinkedHashMap<>();
-            for (ReferenceEnforcer enforcer : enforcers) {
-                for (LinkCheck check : enforcer.checks) {
-                    Link link = check.getLink();
-                    if (link.getForeignKey().isDeferrable() && isDue.test(link.getForeignKey())) {
-                        merged.computeIfAbsent(
-                                        List.of(
-                                                link.getChild().id(),
-                                                link.getForeignKey().name()),
-                                        _ -> new LinkCheck(link, memory))
-                                .addDeferredKeys(check);
-                    }
-                }
-            }
-            return merged.values().stream()
-                    .map(check -> check.findViolation(source, timestamp, false))
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElse(null);
-        }
+    List<LinkCheck> getChecks() {
+        return checks;
     }
 
     /** Adds the reads of parents that the checks will make unless one fails, for prefetching. */

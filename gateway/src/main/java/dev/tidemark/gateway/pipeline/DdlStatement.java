@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.ddl.DraftTables;
+import dev.tidemark.sql.ddl.EmptyWrites;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +68,10 @@ public record DdlStatement(
         Catalog changed = catalog.withRetiredNames(original.retiredNames()).toPrivate();
         return new Effect(
                 changed,
-                writes.stream()
-                        .map(write -> ExecutablePlan.compile(write, changed))
+                Stream.concat(
+                                Stream.ofNullable(EmptyWrites.planFinalChecks(original, changed))
+                                        .map(write -> ExecutablePlan.compile(write, original)),
+                                writes.stream().map(write -> ExecutablePlan.compile(write, changed)))
                         .toList(),
                 notices,
                 DraftTables.listNewTables(original, changed),

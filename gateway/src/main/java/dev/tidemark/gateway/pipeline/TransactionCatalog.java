@@ -6,17 +6,14 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.ddl.DraftTables;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.ddl.EmptyWrites;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -40,12 +37,8 @@ import org.slf4j.LoggerFactory;
 final class TransactionCatalog {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionCatalog.class);
 
-    private static final ExecutablePlan EMPTY_WRITE = ExecutablePlan.compile(
-            new StatementPlan.Write(
-                    new Plan.Values(List.of(), List.of(SqlType.RECORD, SqlType.RECORD, SqlType.RECORD)),
-                    SystemTables.VIEW_PROGRESS.id(),
-                    List.of()),
-            Catalog.INITIAL);
+    private static final ExecutablePlan EMPTY_WRITE =
+            ExecutablePlan.compile(EmptyWrites.createWrite(null), Catalog.INITIAL);
 
     private final Coordinator coordinator;
     private final Supplier<TransactionId> internalIds;
@@ -104,7 +97,10 @@ final class TransactionCatalog {
                 repeated = ddl.applySteps(original, firstId);
             } catch (SqlException e) {
                 e.throwIfAbort();
-                throw createConflict().getError().withDetail(e.getMessage()).toException();
+                throw createConflict()
+                        .getError()
+                        .withDetail(e.getError().message())
+                        .toException();
             }
             if (repeated.nextId() != effect.nextId()
                     || (repeated.catalog() == null) != (effect.catalog() == null)

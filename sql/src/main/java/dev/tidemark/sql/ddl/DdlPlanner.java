@@ -43,7 +43,32 @@ public final class DdlPlanner {
                 ddl.steps().stream().map(DdlPlanner::completeStep).toList(),
                 ddl.settings(),
                 ddl.administrative(),
-                ddl.maxWriteCount());
+                countMaxWrites(definition));
+    }
+
+    /** ALTER TABLE may run final checks of foreign keys, validate its rows, and validate each new foreign key. */
+    private static int countMaxWrites(Definition definition) {
+        return switch (definition) {
+            case Definition.TruncateAndRestart truncate ->
+                truncate.truncate().tables().size();
+            case Definition.AlterTable alter ->
+                2
+                        + alter.alterations().stream()
+                                .mapToInt(DdlPlanner::countForeignKeys)
+                                .sum();
+            default -> 1;
+        };
+    }
+
+    private static int countForeignKeys(Definition.Alteration alteration) {
+        return switch (alteration) {
+            case Definition.Reference _, Definition.ValidateConstraint _ -> 1;
+            case Definition.AddColumn add ->
+                add.constraints().stream()
+                        .mapToInt(DdlPlanner::countForeignKeys)
+                        .sum();
+            default -> 0;
+        };
     }
 
     /** Adds what every change needs: resolved literals, and the storage of materialized views. */
@@ -83,11 +108,7 @@ public final class DdlPlanner {
             case Definition.CreateIndex create -> planCreateIndex(create);
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
-                new DdlPlan(
-                        List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())),
-                        Map.of(),
-                        false,
-                        truncate.truncate().tables().size());
+                new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())), Map.of(), false);
             case Definition.Administration statement ->
                 new DdlPlan(
                         List.of(createStep(

@@ -8,13 +8,13 @@ import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
-import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.binder.SessionCalls;
+import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
-import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.copy.CopyOptions;
+import dev.tidemark.sql.ddl.EmptyWrites;
 import dev.tidemark.sql.explain.PlanPrinter;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -35,7 +35,6 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -183,15 +182,8 @@ final class DataStatementPlanner {
                 throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
             }
         }
-        // It writes no rows, so any table that always exists serves as its target.
-        return new Action.Write(new StatementPlan.Write(
-                new Plan.Values(List.of(), Collections.nCopies(3, SqlType.RECORD)),
-                SystemTables.VIEW_PROGRESS.id(),
-                List.of(),
-                List.of(),
-                List.of(),
-                new ConstraintTiming(
-                        set.names().stream().map(QualifiedName::name).toList(), set.deferred())));
+        return new Action.Write(EmptyWrites.createWrite(new ConstraintTiming(
+                set.names().stream().map(QualifiedName::name).toList(), set.deferred(), false)));
     }
 
     private Action planInsert(DataStatement.Insert insert) {

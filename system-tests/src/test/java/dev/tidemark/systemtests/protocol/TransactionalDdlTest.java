@@ -214,4 +214,43 @@ class TransactionalDdlTest extends ProtocolFixture {
 
         assertThat(observer.runQuery("BEGIN; CREATE TABLE bays AS TABLE lanes")).isEqualTo("C(BEGIN) E(25001) Z(E)");
     }
+
+    @Test
+    void commitChecksADeferredForeignKeyOnAnAddedColumn() {
+        String[] migration = {
+            "BEGIN",
+            CREATE_LANES,
+            "ALTER TABLE docks ADD lane int REFERENCES lanes DEFERRABLE INITIALLY DEFERRED",
+            "UPDATE docks SET lane = id",
+            "INSERT INTO lanes (id) VALUES (1), (2), (3)",
+            "DELETE FROM lanes WHERE id = 3"
+        };
+        runAll(client, migration);
+        runAll(client, "DELETE FROM lanes WHERE id = 2");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(23503) Z(I)");
+
+        runAll(client, migration);
+        runAll(client, "COMMIT");
+        assertThat(readDocks()).isEqualTo("{1,10,1} {2,20,2}");
+    }
+
+    @Test
+    void droppingADeferredForeignKeyRunsItsPendingChecksForTheLastTime() {
+        runAll(
+                client,
+                "CREATE TABLE bays (dock int CONSTRAINT fk REFERENCES docks DEFERRABLE INITIALLY DEFERRED)",
+                "BEGIN",
+                "INSERT INTO bays VALUES (2), (3)",
+                "SAVEPOINT a");
+        assertThat(client.runQuery("ALTER TABLE bays DROP CONSTRAINT fk")).isEqualTo("E(23503) Z(E)");
+
+        runAll(
+                client,
+                "ROLLBACK TO a",
+                "INSERT INTO docks VALUES (3, 30)",
+                "ALTER TABLE bays DROP CONSTRAINT fk",
+                "DELETE FROM docks WHERE id = 2",
+                "COMMIT");
+        assertThat(readDocks()).isEqualTo("{1,10} {3,30}");
+    }
 }

@@ -1,0 +1,47 @@
+package dev.tidemark.sql.ddl;
+
+import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.plan.ConstraintTiming;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.StatementPlan;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates writes without rows. Any table that always exists serves as their target. */
+public final class EmptyWrites {
+    private EmptyWrites() {}
+
+    public static StatementPlan.Write createWrite(@Nullable ConstraintTiming timing) {
+        return new StatementPlan.Write(
+                new Plan.Values(List.of(), Collections.nCopies(3, SqlType.RECORD)),
+                SystemTables.VIEW_PROGRESS.id(),
+                List.of(),
+                List.of(),
+                List.of(),
+                timing);
+    }
+
+    /** Returns what runs the pending checks of the deferrable foreign keys that {@code changed} has dropped or replaced, or null if there are none. */
+    public static StatementPlan.@Nullable Write planFinalChecks(Catalog original, Catalog changed) {
+        List<String> names = original.tables().values().stream()
+                .flatMap(child -> child.foreignKeys().stream()
+                        .filter(key -> key.isDeferrable() && !isRetained(key, child.id(), original, changed)))
+                .map(ForeignKey::name)
+                .toList();
+        return names.isEmpty() ? null : createWrite(new ConstraintTiming(names, false, true));
+    }
+
+    private static boolean isRetained(ForeignKey key, int childId, Catalog original, Catalog changed) {
+        return changed.tables().get(childId) instanceof TableDefinition child
+                && child.foreignKeys().stream().map(ForeignKey::withValidation).anyMatch(key.withValidation()::equals)
+                && Objects.equals(
+                        key.findUniqueConstraint(original.getTable(key.parentTableId())),
+                        key.findUniqueConstraint(changed.getTable(key.parentTableId())));
+    }
+}
