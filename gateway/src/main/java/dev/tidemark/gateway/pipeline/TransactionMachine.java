@@ -140,7 +140,6 @@ public final class TransactionMachine {
 
     /** Queues a write. {@code inputBytes} is the size of its parameters or data. */
     public void submitWrite(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
-
         boolean readDependent = kind == StatementKind.READ_DEPENDENT_WRITE;
         if (readDependent && state == State.EXPLICIT && !atomic) {
             throw createReadDependentRefusal(
