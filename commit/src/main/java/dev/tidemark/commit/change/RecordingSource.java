@@ -51,6 +51,7 @@ final class RecordingSource implements DataSource {
     private final boolean mustStaySmall;
     private final SizeBudget budget;
     private final SizeBudget queryBudget;
+    private final int maxAggregateKeyCount;
     private final MemoryContext memory;
     private ReadSet uncarriedReads = new ReadSet();
     private long currentTimestamp;
@@ -73,6 +74,7 @@ final class RecordingSource implements DataSource {
         this.catalog = catalog;
         budget = host.getLimits().createBudget();
         queryBudget = host.getLimits().createQueryBudget();
+        maxAggregateKeyCount = host.getLimits().getMaxAggregateKeyCount();
         this.workingSet = workingSet;
         this.currentTimestamp = timestamp;
         this.mustStaySmall = mustStaySmall;
@@ -170,6 +172,10 @@ final class RecordingSource implements DataSource {
      * @param repeatsReads whether the statements are evaluated again if there were updates, and so record their reads again
      */
     long advanceTimestamp(long timestamp, boolean repeatsReads) {
+        if (!repeatsReads) {
+            // No request carries them any more, and a join makes one for each batch of its rows.
+            workingSet.removeLargeAggregates(maxAggregateKeyCount, this::recordUncarried);
+        }
         long updateCount = workingSet.advanceTimestamp(
                 remote, currentTimestamp, timestamp, memory, budget, repeatsReads ? _ -> {} : this::recordUncarried);
         currentTimestamp = timestamp;

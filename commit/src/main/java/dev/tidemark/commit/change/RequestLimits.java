@@ -24,6 +24,11 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
         return chunkBytes / 32;
     }
 
+    /** Returns the most keys of an aggregate that a large transaction keeps current in its working set. */
+    int getMaxAggregateKeyCount() {
+        return maxRowCount / 128;
+    }
+
     SizeBudget createBudget() {
         return new SizeBudget(maxRowCount, maxBytes);
     }

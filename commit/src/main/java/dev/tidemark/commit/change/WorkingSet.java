@@ -206,8 +206,21 @@ public final class WorkingSet {
 
     /** Removes the reads of more than {@code maxKeyCount} keys, and passes them to {@code removedReads}. */
     void removeLargeReads(int maxKeyCount, Consumer<ReadSpec> removedReads) {
+        removeGroups(group -> group.rowsByKey.size() > maxKeyCount, removedReads);
+    }
+
+    /** The same for the aggregates of more than {@code maxKeyCount} keys, each of which answers only a read of exactly its keys. */
+    void removeLargeAggregates(int maxKeyCount, Consumer<ReadSpec> removedReads) {
+        removeGroups(
+                group -> group.shape.reduction() instanceof ReadSpec.Accumulate
+                        && group.shape.condition() instanceof KeyCondition.Equal equal
+                        && equal.keys().size() > maxKeyCount,
+                removedReads);
+    }
+
+    private void removeGroups(Predicate<Group> isRemoved, Consumer<ReadSpec> removedReads) {
         for (Group group : List.copyOf(groups.values())) {
-            if (group.rowsByKey.size() > maxKeyCount) {
+            if (isRemoved.test(group)) {
                 groups.remove(group.shape);
                 removedReads.accept(group.createSpec());
             }
