@@ -8,11 +8,11 @@ import java.util.concurrent.atomic.LongAdder;
  * then forms in front of the bulk writes, and not in front of every statement. See journal/overload.md. Thread-safe.
  */
 public final class BulkRateLimit {
-    /** A write or pipeline with this much text, parameters and COPY data is bulk. */
+    /** A write or pipeline with this much text, parameters or COPY data is bulk. */
     public static final int MIN_BULK_BYTES = 8 << 10;
 
     /** About a third of what a processor can ingest, replicas included. Bulk writes get it however slow point statements are. */
-    static final long MIN_BYTES_PER_SECOND_PER_PROCESSOR = 384 << 10;
+    static final long MIN_BYTES_PER_SECOND_PER_PROCESSOR = 512 << 10;
 
     /** A point statement is slow above this latency and above {@link #IDLE_LATENCY_FACTOR} times that of an idle commit. */
     static final long MIN_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);

@@ -58,7 +58,8 @@ final class StatementDigests {
 
             @Override
             public long getInputBytes() {
-                return getText().length() + portal.getInputBytes() + (input == null ? 0 : input.getPrefetchedBytes());
+                return Math.max(
+                        getText().length(), input == null ? portal.getInputBytes() : input.getPrefetchedBytes());
             }
 
             @Override

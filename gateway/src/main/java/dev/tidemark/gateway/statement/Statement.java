@@ -56,7 +56,7 @@ public record Statement(
             return 0;
         }
 
-        /** Returns the size of the text, the parameters and the COPY data that arrived before the statement started. */
+        /** Returns the size of what holds its rows: the text, the parameters, or the COPY data that arrived before its start. */
         default long getInputBytes() {
             return 0;
         }
