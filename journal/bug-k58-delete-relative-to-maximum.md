@@ -55,3 +55,26 @@ So does CREATE TABLE AS, and a sweep whose catch-up takes over 30 s. An insert t
 
 **Test.** `JoinedRowLeaseTest`, `RowLeasesTest`, `WorkAccountTest` and `ContendedWriteProgressTest.sweepOfUpdatedJoinedRowsCommitsBesideWriters`.
 Its `sweepThatStoresAMaximumCommitsBesideInserts` shows what remains, and is expected to fail.
+
+## Third fix: the starved sweep of the history checker
+
+On saturated cores, the checker's sweeps that join a `max()` view got no answer in three attempts. Three nodes and the checker on four cores reproduce it within 150 s, in two of two runs.
+A point write takes 300 ms there.
+
+**Wrong guess.** We suspected the limit of 5%, and planned to charge a reservation only from its first deferred commit. A trace of the attempts showed instead that their catch-ups took
+0.5 to 2.9 s for a few updates, so that the sweep asked for no reservation, or outlasted it.
+
+**Cause.** The join reads the view's stored aggregate for batches of about 1,650 keys. The working set counts such a read as one key, so it carried all 20,000, and each catch-up asked the workers for
+the changes of 13 key lists, on their bulk queue. That took six sevenths of its time, although no request of a large transaction carries these rows.
+
+**Fix.** A large transaction moves these reads to its read set before it catches up.
+
+| | Before | After |
+|---|---|---|
+| Beside 200 writes/s: a catch-up before the first attempt; the reservation | 87 to 242 ms; 46 to 98 ms | 19 to 54 ms; 19 ms (one sample) |
+| The checker for 150 s: sweeps; their median; the verdict | 28 and 25; 1.6 s; `starvation` | 67; 2.0 s; verified |
+
+The machine's load varied between these runs: point writes were twice as many in the last. **Single attempts still reach the checker's timeout of 20 s.** A catch-up needs about four round trips in a row, which
+take 0.1 to 1.4 s on such cores, and a reservation that times out uses up 10 s of its tables' share. Only a longer reservation would help, and it would double the bound on every commit's wait.
+
+**Test.** `AggregateCatchUpTest`. `LiveTransactionPropertyTest` compares the results, with limits that remove every such read.

@@ -26,6 +26,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.LogEntry;
@@ -88,6 +89,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private int outcomeReadCount;
     private int refillCount;
     private int readCount;
+    private int changeKeyCount;
     private int laggingReadCount;
 
     SimulatedCluster(SimulatedPlatform platform, long maxTailBytes) {
@@ -161,6 +163,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     int getReadCount() {
         return readCount;
+    }
+
+    /** Returns the number of keys in all requests for changes. */
+    int getChangeKeyCount() {
+        return changeKeyCount;
     }
 
     /** Returns the number of pages that were read before the timestamp of their request. */
@@ -264,6 +271,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         if (message instanceof WorkerProtocol.ReadRequest read) {
             assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
             outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
+            if (read.afterTimestamp() != null && read.spec().condition() instanceof KeyCondition.Equal equal) {
+                changeKeyCount += equal.keys().size();
+            }
             long lagMicros = chooseLagMicros(read);
             WorkerProtocol.Rows page =
                     store.read(read.withLag(lagMicros), platform.drawChance(shortPageProbability) ? 2 : 100);
