@@ -6,6 +6,7 @@ import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.disk.WorkerUsage;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.LookUpProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.codec.Codec;
@@ -125,6 +126,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             throw new UncheckedIOException("opening the worker directory " + options.directory() + " failed", e);
         }
         transport.register(WorkerProtocol.READ, worker.reads::read, worker.reads.getResponseBudget());
+        transport.register(LookUpProtocol.LOOK_UP, worker.reads::lookUp);
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
         transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);

@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.change.Updates;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.LookUpTarget;
 import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,6 +71,7 @@ public final class ClusterSource implements DataSource {
     private static final Supplier<@Nullable RowLocalWrite> NO_WRITE = () -> null;
 
     private final Transport transport;
+    private final LookUpClient lookUps;
     private final WorkerCall.Context context;
 
     private final WriteTracker writes;
@@ -82,6 +85,7 @@ public final class ClusterSource implements DataSource {
 
     ClusterSource(
             Transport transport,
+            LookUpClient lookUps,
             WorkerCall.Context context,
             WriteTracker writes,
             ResultCache results,
@@ -92,6 +96,7 @@ public final class ClusterSource implements DataSource {
         this.copies = copies;
 
         this.transport = transport;
+        this.lookUps = lookUps;
         this.context = context;
         this.catalog = catalog;
         scannedRowCount = new AtomicLong();
@@ -105,6 +110,7 @@ public final class ClusterSource implements DataSource {
         results = original.results;
         copies = original.copies;
         transport = original.transport;
+        lookUps = original.lookUps;
         context = original.context;
         catalog = () -> fixedCatalog;
         scannedRowCount = original.scannedRowCount;
@@ -118,7 +124,7 @@ public final class ClusterSource implements DataSource {
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, context.withMemory(memory), writes, results, copies, catalog);
+        return new ClusterSource(transport, lookUps, context.withMemory(memory), writes, results, copies, catalog);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -147,8 +153,9 @@ public final class ClusterSource implements DataSource {
         int partition = Topology.getPartition(keys.iterator().next(), topology.getPartitionCount());
         if (!context.chooser().hasLocalReplica(topology, partition)) {
             long timestamp = writes.chooseSpeculativeTimestamp(table.id(), knownTimestamp);
-            speculativeRead.set(new SpeculativeRead(
-                    spec, keys, timestamp, startRead(spec, null, timestamp, false, NO_WRITE, null)));
+            if (tryStartLookUps(spec, timestamp) instanceof LookUpCall call) {
+                speculativeRead.set(new SpeculativeRead(spec, keys, timestamp, call));
+            }
         }
     }
 
@@ -157,16 +164,34 @@ public final class ClusterSource implements DataSource {
         if (speculativeRead.get() instanceof SpeculativeRead started
                 && started.spec().equals(spec)
                 && speculativeRead.compareAndSet(started, null)) {
-            return Cursors.defer(Cursors.EMPTY, () -> {
-                WorkerProtocol.Rows rows = started.awaitValidRows(writes, timestamp);
-                if (rows == null) {
-                    return read(spec, timestamp);
-                }
-                scannedRowCount.addAndGet(rows.scannedRowCount());
-                return Cursors.withCloseAction(UpdateCursor.of(rows.updates()), started.call()::close);
-            });
+            if (started.isValidAt(writes, timestamp)) {
+                return new LookUpCursor(
+                        started.call(),
+                        context.memory(),
+                        scannedRowCount,
+                        () -> openCursor(spec, null, timestamp, false));
+            }
         }
-        return readCached(spec, timestamp, getRequestCost(), wider -> openCursor(wider, null, timestamp, false));
+        return ResultCache.isCacheable(spec)
+                ? readCached(spec, timestamp, getRequestCost(), wider -> readFromWorkers(wider, timestamp))
+                : readFromWorkers(spec, timestamp);
+    }
+
+    private UpdateCursor readFromWorkers(ReadSpec spec, long timestamp) {
+        return tryStartLookUps(spec, timestamp) instanceof LookUpCall call
+                ? new LookUpCursor(
+                        call, context.memory(), scannedRowCount, () -> openCursor(spec, null, timestamp, false))
+                : openCursor(spec, null, timestamp, false);
+    }
+
+    private @Nullable LookUpCall tryStartLookUps(ReadSpec spec, long timestamp) {
+        TableDefinition table = catalog.get().getTable(spec.tableId());
+        LookUpTarget target = context.replicaIndex() == null ? LookUpTarget.find(spec, table) : null;
+        if (target == null) {
+            return null;
+        }
+        Set<Bytes> primaryKeys = target.isByPrimaryKey() ? target.condition().keys() : null;
+        return lookUps.tryStartCall(context, target, timestamp, computeMaxLagMicros(table, primaryKeys, timestamp));
     }
 
     @Override
@@ -247,12 +272,12 @@ public final class ClusterSource implements DataSource {
 
     /** Returns the part of {@link #readChanges} that is in the partitions that {@code isIncluded} accepts. */
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp, IntPredicate isIncluded) {
-        return new Cursor(startRead(spec, afterTimestamp, timestamp, false, NO_WRITE, isIncluded), true);
+        return createCursor(startRead(spec, afterTimestamp, timestamp, false, NO_WRITE, isIncluded), true);
     }
 
     /** Returns the part of {@link #read} that is in {@code partition}. */
     UpdateCursor readPartition(ReadSpec spec, long timestamp, int partition) {
-        return new Cursor(startRead(spec, null, timestamp, false, () -> null, other -> other == partition), false);
+        return createCursor(startRead(spec, null, timestamp, false, () -> null, other -> other == partition), false);
     }
 
     /** Returns the changes in {@code (afterTimestamp, timestamp]}, per transaction. */
@@ -327,8 +352,12 @@ public final class ClusterSource implements DataSource {
 
     private HistoryCursor openCursor(
             ReadSpec spec, @Nullable Long afterTimestamp, long timestamp, boolean withTimestamps) {
-        return new Cursor(
+        return createCursor(
                 startRead(spec, afterTimestamp, timestamp, withTimestamps, NO_WRITE, null), afterTimestamp != null);
+    }
+
+    private HistoryCursor createCursor(WorkerCall call, boolean readsChanges) {
+        return new WorkerCursor(call, readsChanges, readsChanges ? changeCount : scannedRowCount);
     }
 
     private WorkerCall startRead(
@@ -438,15 +467,32 @@ public final class ClusterSource implements DataSource {
 
     /** The rows of a read, of which the workers can evaluate those that have not been returned. */
     public final class Scan implements UpdateCursor {
-        private final WorkerCall call;
+        private final ReadSpec spec;
+        private final long timestamp;
+        private @Nullable LookUpCursor lookUpCursor;
+        private boolean hasReturnedLookUps;
+
+        /** Null while look-ups provide the rows. */
+        private @Nullable WorkerCall call;
+
         private @Nullable RowLocalWrite write;
 
         private Scan(ReadSpec spec, long timestamp) {
-            call = startRead(spec, null, timestamp, false, () -> write, null);
+            this.spec = spec;
+            this.timestamp = timestamp;
+            if (tryStartLookUps(spec, timestamp) instanceof LookUpCall started) {
+                lookUpCursor = new LookUpCursor(started, context.memory(), scannedRowCount, this::startCall);
+            } else {
+                startCall();
+            }
         }
 
         @Override
         public @Nullable List<Update> next() {
+            if (call == null && Objects.requireNonNull(lookUpCursor).next() instanceof List<Update> rows) {
+                hasReturnedLookUps = true;
+                return rows;
+            }
             WorkerProtocol.Rows page = readPage();
             return page == null ? null : page.updates();
         }
@@ -454,21 +500,36 @@ public final class ClusterSource implements DataSource {
         /** Passes each remaining page to {@code consumer}, after its worker has evaluated {@code newWrite} on it. */
         public void evaluateRemainingPages(RowLocalWrite newWrite, Consumer<WorkerProtocol.Rows> consumer) {
             write = newWrite;
-            call.repeatPendingRequests();
+            if (call == null && !hasReturnedLookUps) {
+                startCall();
+            }
+            if (call != null) {
+                call.repeatPendingRequests();
+            }
             for (WorkerProtocol.Rows page = readPage(); page != null; page = readPage()) {
                 consumer.accept(page);
             }
         }
 
+        private UpdateCursor startCall() {
+            call = startRead(spec, null, timestamp, false, () -> write, null);
+            return Cursors.EMPTY;
+        }
+
         private WorkerProtocol.@Nullable Rows readPage() {
-            WorkerProtocol.Rows page = call.next();
+            WorkerProtocol.Rows page = call == null ? null : call.next();
             scannedRowCount.addAndGet(page == null ? 0 : page.scannedRowCount());
             return page;
         }
 
         @Override
         public void close() {
-            call.close();
+            if (lookUpCursor != null) {
+                lookUpCursor.close();
+            }
+            if (call != null) {
+                call.close();
+            }
         }
     }
 
@@ -502,46 +563,6 @@ public final class ClusterSource implements DataSource {
         @Override
         public HistoryCursor readHistory(long afterTimestamp, long timestamp) {
             return ClusterSource.this.readHistory(ReadSpec.of(tableId, KeyCondition.ALL), afterTimestamp, timestamp);
-        }
-    }
-
-    private final class Cursor implements HistoryCursor {
-        private final boolean readsChanges;
-        private @Nullable WorkerCall call;
-        private List<Long> timestamps = List.of();
-
-        Cursor(WorkerCall call, boolean readsChanges) {
-            this.call = call;
-            this.readsChanges = readsChanges;
-        }
-
-        @Override
-        public @Nullable List<Update> next() {
-            WorkerProtocol.Rows rows = call == null ? null : call.next();
-            if (rows == null) {
-                return null;
-            }
-            if (readsChanges) {
-                changeCount.addAndGet(rows.updates().size());
-            } else {
-                scannedRowCount.addAndGet(rows.scannedRowCount());
-            }
-
-            timestamps = rows.timestamps();
-            return rows.updates();
-        }
-
-        @Override
-        public List<Long> getTimestamps() {
-            return timestamps;
-        }
-
-        @Override
-        public void close() {
-            if (call != null) {
-                call.close();
-                call = null;
-            }
         }
     }
 }

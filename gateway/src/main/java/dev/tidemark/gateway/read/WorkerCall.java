@@ -57,13 +57,13 @@ final class WorkerCall implements AutoCloseable {
     private static final long MAX_STORED_PAGE_BYTES = 4L * Limits.MAX_ROW_BYTES;
 
     /** A smaller page is always accepted, so that no shortage fails the look-up of an outcome. */
-    private static final long MIN_DISCARDED_BYTES = 16 << 10;
+    static final long MIN_DISCARDED_BYTES = 16 << 10;
 
     /** Consuming a larger page would delay the other sessions of the event loop. */
     private static final long MAX_LOOP_PAGE_BYTES = 128 << 10;
 
     private static final long BULK_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-    private static final long CANCELLATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long CANCELLATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Context context;
     private final Sender sender;
@@ -221,11 +221,15 @@ final class WorkerCall implements AutoCloseable {
         memory.addBytes(-page.reservedBytes);
     }
 
-    private @Nullable Attempt awaitAttempt() {
+    static void throwIfAborted(Context context) {
         context.cancellation().get().throwIfCancelled();
         if (Thread.currentThread().isInterrupted()) {
             throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the statement was interrupted");
         }
+    }
+
+    private @Nullable Attempt awaitAttempt() {
+        throwIfAborted(context);
         return finishedAttempts.poll(Math.min(hedgeNanos - context.platform().getNanos(), CANCELLATION_POLL_NANOS));
     }
 

@@ -9,7 +9,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's access to the workers. Any thread may use it. */
-public record WorkerClient(ClusterClient cluster, Transport transport, ReplicaChooser chooser, ReadCaches caches) {
+public record WorkerClient(
+        ClusterClient cluster, Transport transport, ReplicaChooser chooser, LookUpClient lookUps, ReadCaches caches) {
+    public static WorkerClient create(int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches) {
+        return new WorkerClient(
+                cluster,
+                transport,
+                new ReplicaChooser(nodeId, cluster.platform()),
+                new LookUpClient(transport, cluster.platform()),
+                caches);
+    }
+
     /** Returns the stored tables. {@code replicaIndex} is the only replica of each partition to read from, or null for any. */
     public ClusterSource openSource(
             Supplier<Cancellation> cancellation,
@@ -18,6 +28,7 @@ public record WorkerClient(ClusterClient cluster, Transport transport, ReplicaCh
             MemoryContext memory) {
         return new ClusterSource(
                 transport,
+                lookUps,
                 new WorkerCall.Context(
                         cluster.platform(),
                         () -> cluster.snapshots().getSnapshot().topology(),

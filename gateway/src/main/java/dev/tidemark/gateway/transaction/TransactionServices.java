@@ -8,7 +8,6 @@ import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.SnapshotDelay;
 import dev.tidemark.gateway.outcome.ClusterOutcomeStore;
 import dev.tidemark.gateway.read.ReadCaches;
-import dev.tidemark.gateway.read.ReplicaChooser;
 import dev.tidemark.gateway.read.WorkerClient;
 import dev.tidemark.gateway.stage.StageClient;
 import dev.tidemark.gateway.stage.StagingThrottle;
@@ -33,7 +32,7 @@ public record TransactionServices(
             Transport transport,
             ReadCaches caches) {
         Platform platform = cluster.platform();
-        WorkerClient workers = new WorkerClient(cluster, transport, new ReplicaChooser(nodeId, platform), caches);
+        WorkerClient workers = WorkerClient.create(nodeId, cluster, transport, caches);
         return new TransactionServices(
                 resources,
                 cluster,

@@ -6,6 +6,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.LookUpProtocol;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
@@ -143,6 +144,10 @@ final class RequestRecorder implements Transport, LeaderCaller {
     @SuppressWarnings("unchecked")
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+        if (request instanceof LookUpProtocol.LookUpBatch batch) {
+            return CompletableFuture.completedFuture((R) new LookUpProtocol.LookUpResults(
+                    0, Collections.nCopies(batch.lookUps().size(), LookUpProtocol.LookUpResult.DECLINED)));
+        }
         if (request instanceof WorkerProtocol.CountRange count) {
             return CompletableFuture.completedFuture(
                     (R) store.countExpiredEvents(count.cursor().partition()).toPage(List.of(), 0));

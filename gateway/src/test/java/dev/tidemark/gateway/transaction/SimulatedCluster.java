@@ -7,6 +7,7 @@ import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.LookUpProtocol;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.SequenceProtocol;
@@ -250,11 +251,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         if (workerDelayNanos > 0) {
             platform.sleep(workerDelayNanos, new Cancellation());
         }
-        return deliver(
-                endpoint,
-                request,
-                message -> CompletableFuture.completedFuture(
-                        drawFault() ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message)));
+        return deliver(endpoint, request, message -> CompletableFuture.completedFuture(serveWorkerCall(message)));
     }
 
     @Override
@@ -267,16 +264,38 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
         throw new AssertionError("a coordinator serves no calls");
     }
 
+    private Object serveWorkerCall(Object message) {
+        boolean isRecovering = drawFault();
+        if (message instanceof LookUpProtocol.LookUpBatch batch) {
+            int pageSize = isRecovering ? 0 : drawPageSize();
+            return new LookUpProtocol.LookUpResults(
+                    store.getLastTimestamp(),
+                    batch.lookUps().stream()
+                            .map(lookUp -> isRecovering
+                                    ? LookUpProtocol.LookUpResult.DECLINED
+                                    : SimulatedLookUps.serveLookUp(
+                                            lookUp, getState().catalog(), read -> readPage(read, pageSize)))
+                            .toList());
+        }
+        return isRecovering ? new WorkerProtocol.Unavailable("recovering") : serveWorkerRequest(message);
+    }
+
+    private int drawPageSize() {
+        return platform.drawChance(shortPageProbability) ? 2 : 100;
+    }
+
+    private WorkerProtocol.Rows readPage(WorkerProtocol.ReadRequest read, int pageSize) {
+        assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
+        outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
+        return store.read(read.withLag(chooseLagMicros(read)), pageSize);
+    }
+
     private WorkerProtocol.Rows serveWorkerRequest(Object message) {
         if (message instanceof WorkerProtocol.ReadRequest read) {
-            assertThat(read.timestamp()).as("read timestamp").isLessThanOrEqualTo(store.getLastTimestamp());
-            outcomeReadCount += read.spec().tableId() == SystemTables.EXPIRING_OUTCOMES.id() ? 1 : 0;
             if (read.afterTimestamp() != null && read.spec().condition() instanceof KeyCondition.Equal equal) {
                 changeKeyCount += equal.keys().size();
             }
-            long lagMicros = chooseLagMicros(read);
-            WorkerProtocol.Rows page =
-                    store.read(read.withLag(lagMicros), platform.drawChance(shortPageProbability) ? 2 : 100);
+            WorkerProtocol.Rows page = readPage(read, drawPageSize());
             if (read.write() == null) {
                 return page;
             }

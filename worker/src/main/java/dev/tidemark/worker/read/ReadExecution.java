@@ -21,7 +21,7 @@ final class ReadExecution {
     /** Bounds the time that a write with expensive expressions adds to a page. */
     private static final long EVALUATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** Sorting this many keys of a memtable takes about as long as an inline slice. */
-    private static final int MAX_INLINE_SORTED_KEY_COUNT = 1024;
+    static final int MAX_INLINE_SORTED_KEY_COUNT = 1024;
 
     private static final int MAX_QUEUED_PAGE_BYTES = 16 << 10;
 

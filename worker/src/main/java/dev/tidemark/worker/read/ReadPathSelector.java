@@ -114,7 +114,7 @@ final class ReadPathSelector {
                         <= (long) ROWS_PER_KEY * keyCount;
     }
 
-    private static @Nullable DeltaTarget findSource(StoredTable table, int id) {
+    static @Nullable DeltaTarget findSource(StoredTable table, int id) {
         for (DeltaTarget source : table.getReadSources()) {
             if (source.getId() == id) {
                 return source;

@@ -2,6 +2,11 @@ package dev.tidemark.worker.read;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import dev.tidemark.commit.protocol.LookUpProtocol;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.FailStop;
@@ -22,6 +27,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -50,6 +56,7 @@ public final class ReadService implements AutoCloseable {
     private static final long PAGE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_INLINE_KEY_COUNT = 256;
+    private static final int MAX_INLINE_VISIT_COUNT = 512;
     private static final int LIMITED_WRITE_SCAN_THREAD_DIVISOR = 8;
 
     /** With this many small reads between two calls of {@link #sampleLoad}, bulk work yields to them. */
@@ -145,6 +152,66 @@ public final class ReadService implements AutoCloseable {
             runWhenApplied(request.timestamp(), response, () -> startRead(request, response));
         });
         return response;
+    }
+
+    /** Handles {@link LookUpProtocol#LOOK_UP} without blocking. */
+    public CompletableFuture<LookUpResults> lookUp(LookUpBatch batch) {
+        long minTimestamp = 0;
+        for (LookUp lookUp : batch.lookUps()) {
+            minTimestamp = Math.max(minTimestamp, lookUp.getMinTimestamp());
+        }
+        CompletableFuture<LookUpResults> response = new CompletableFuture<>();
+        List<LookUpResult> results = new ArrayList<>(batch.lookUps().size());
+        int maxVisitCount = pageFaults.isDiskAccessLikely() ? 0 : MAX_INLINE_VISIT_COUNT;
+        waiters.runWhenApplied(
+                minTimestamp,
+                () -> answerLookUps(batch, results, maxVisitCount, response),
+                _ -> completeLookUps(batch, results, response));
+        return response;
+    }
+
+    /** Continues after {@code results}, and moves to a pool after {@code maxVisitCount} entries. It may run on the apply thread. */
+    private void answerLookUps(
+            LookUpBatch batch,
+            List<LookUpResult> results,
+            int maxVisitCount,
+            CompletableFuture<LookUpResults> response) {
+        long frontier = waiters.getFrontier();
+        try {
+            for (int visitCount = 0; results.size() < batch.lookUps().size(); ) {
+                if (visitCount >= maxVisitCount) {
+                    lookUpPool.execute(() -> answerLookUps(batch, results, Integer.MAX_VALUE, response));
+                    return;
+                }
+                LookUpReader reader = new LookUpReader(batch.lookUps().get(results.size()), frontier);
+                results.add(reader.readResult(replicas));
+                visitCount += reader.getVisitCount();
+            }
+        } catch (InternalError e) {
+            FailStop.halt("a read found an unreadable file", e);
+        } catch (RuntimeException | StackOverflowError e) {
+            // The caller repeats the read as a request, which reports the failure if it recurs.
+            LOGGER.debug("a look-up failed", e);
+        }
+        completeLookUps(batch, results, response);
+    }
+
+    /** Declines the look-ups of {@code batch} that follow {@code results}. */
+    private void completeLookUps(
+            LookUpBatch batch, List<LookUpResult> results, CompletableFuture<LookUpResults> response) {
+        int readCount = 0;
+        long scannedRowCount = 0;
+        for (LookUpResult result : results) {
+            readCount += result.isDeclined() ? 0 : 1;
+            scannedRowCount += Math.max(0, result.scannedRowCount());
+        }
+        while (results.size() < batch.lookUps().size()) {
+            results.add(LookUpResult.DECLINED);
+        }
+        smallReadCount.add(readCount);
+        readCounter.increment(readCount);
+        scannedRowCounter.increment(scannedRowCount);
+        response.complete(new LookUpResults(waiters.getFrontier(), results));
     }
 
     /** Handles {@link WorkerProtocol#VALIDATE_STAGE} without blocking. */

@@ -3,9 +3,14 @@ package dev.tidemark.worker.read;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -17,6 +22,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +36,7 @@ class ReadServiceTest {
 
     private final TestLog log = new TestLog(1);
     private final AtomicLong faultCount = new AtomicLong();
+    private final FrontierWaiters waiters = new FrontierWaiters();
     private TestReplica replica;
     private ReadService reads;
     private volatile Thread lastReader;
@@ -45,7 +52,6 @@ class ReadServiceTest {
         };
         log.appendEntry(TestSchema.createCatalogChange(TestSchema.defineIndexedItems(TestSchema.AMOUNT)));
         log.addChanges(ITEMS_ID, TestSchema.createInsertions(0, ROW_COUNT));
-        FrontierWaiters waiters = new FrontierWaiters();
         waiters.setFrontier(log.appendEntry());
         log.applyTo(replica.getReplica());
         reads = new ReadService(
@@ -120,6 +126,46 @@ class ReadServiceTest {
                 reads.read(new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, 0, null, 15))
                         .join();
         assertThat(rows.updates()).containsExactly(new Update(TestSchema.createItem(42), 1));
+    }
+
+    @Test
+    void batchWaitsForTheLatestTimestampThatAnyOfItsLookUpsNeeds() {
+        long frontier = log.getLastTimestamp();
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(42, 43));
+        long deletionTimestamp = log.appendEntry();
+        CompletableFuture<LookUpResults> response = reads.lookUp(new LookUpBatch(List.of(
+                createLookUp(frontier, 0), createLookUp(deletionTimestamp + 10, 10), createLookUp(frontier, 0))));
+        assertThat(response).isNotDone();
+
+        log.applyTo(replica.getReplica());
+        waiters.setFrontier(deletionTimestamp);
+        List<Row> rows = List.of(TestSchema.createItem(42));
+        assertThat(response.join().results()).map(LookUpResult::rows).containsExactly(rows, List.of(), rows);
+        assertThat(response.join().results()).noneMatch(LookUpResult::isDeclined);
+    }
+
+    @Test
+    void batchMovesToPoolWhilePageFaultsAreFrequent() {
+        LookUpBatch batch = new LookUpBatch(List.of(createLookUp(log.getLastTimestamp(), 0)));
+        reads.lookUp(batch).join();
+        assertThat(lastReader).isSameAs(Thread.currentThread());
+
+        faultCount.addAndGet(100);
+        reads.sampleLoad();
+        assertThat(reads.lookUp(batch).join().results().getFirst().rows()).containsExactly(TestSchema.createItem(42));
+        assertThat(lastReader).isNotSameAs(Thread.currentThread());
+    }
+
+    private static LookUp createLookUp(long timestamp, long maxLagMicros) {
+        return new LookUp(
+                ITEMS_ID,
+                ITEMS_ID,
+                1,
+                KEY,
+                LookUp.encodePartitions(List.of(0)),
+                timestamp,
+                maxLagMicros,
+                TestSchema.ITEM_COLUMNS.size());
     }
 
     private boolean isReadInline(KeyCondition condition) {

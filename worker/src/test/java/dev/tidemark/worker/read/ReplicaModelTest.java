@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.commit.protocol.LookUpTarget;
 import dev.tidemark.commit.protocol.RangeCount;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
@@ -51,10 +54,13 @@ class ReplicaModelTest {
     private int rangeCount;
     private boolean losesIndexes;
     private int lostIndexCount;
+    private int answeredLookUpCount;
 
     @Property(tries = 8, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void readsMatchModel(@ForAll long seed) throws IOException {
+        answeredLookUpCount = 0;
         checkRandomHistory(seed, false);
+        assertThat(answeredLookUpCount).isGreaterThan(50);
     }
 
     @Property(tries = 3, seed = "20270108", shrinking = ShrinkingMode.OFF)
@@ -171,6 +177,7 @@ class ReplicaModelTest {
         long last = history.log.getLastTimestamp();
         long timestamp = random.nextBoolean() ? last : random.nextLong(history.getSince(), last + 1);
         long afterTimestamp = random.nextLong(history.getSince(), timestamp + 1);
+        checkLookUps(spec.reduction() instanceof ReadSpec.TopRows ? spec.withReduction(null) : spec, timestamp);
         if (spec.reduction() instanceof ReadSpec.TopRows top) {
             checkTopRows(spec, top, timestamp);
         } else if (random.nextBoolean()) {
@@ -184,6 +191,24 @@ class ReplicaModelTest {
                     computeChanges(spec, afterTimestamp, timestamp));
         } else {
             checkTimestampedChanges(spec, Math.max(afterTimestamp, timestamp - 12), timestamp);
+        }
+    }
+
+    /** Draws no random number, so that the other checks keep their histories. */
+    private void checkLookUps(ReadSpec spec, long timestamp) {
+        LookUpTarget target = LookUpTarget.find(spec, history.getTable(spec.tableId()));
+        for (TestReplica replica : target == null ? List.<TestReplica>of() : replicas) {
+            List<LookUpResult> results = target.condition().keys().stream()
+                    .map(key -> target.createLookUp(key, LookUp.encodePartitions(List.of(0)), timestamp, 0))
+                    .map(lookUp -> new LookUpReader(lookUp, Long.MAX_VALUE).readResult(replica))
+                    .toList();
+            if (results.stream().noneMatch(LookUpResult::isDeclined)) {
+                answeredLookUpCount++;
+                List<Row> rows = results.stream()
+                        .flatMap(result -> result.rows().stream())
+                        .toList();
+                assertSameSum(spec, target.selectRows(rows), computeUpdates(spec, timestamp, 1));
+            }
         }
     }
 

@@ -1,0 +1,156 @@
+package dev.tidemark.worker.read;
+
+import com.google.common.base.Verify;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.Keyspace;
+import dev.tidemark.worker.store.RangeScan;
+import dev.tidemark.worker.store.ScanPrefix;
+import dev.tidemark.worker.store.Snapshot;
+import dev.tidemark.worker.table.DeltaTarget;
+import dev.tidemark.worker.table.LocalAggregate;
+import dev.tidemark.worker.table.SecondaryIndex;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one {@link LookUp} with bounded work, or declines it. Not thread-safe. */
+final class LookUpReader implements Function<PartitionReplica, Boolean> {
+    /** Counts tombstones too. */
+    private static final int MAX_VISIT_COUNT = 256;
+
+    /** The calls that a connection has in flight bound the memory of responses of this size. */
+    private static final int MAX_BYTES = 16 << 10;
+
+    private final LookUp lookUp;
+    private final long timestamp;
+    private final List<Row> rows = new ArrayList<>(0);
+
+    /** The sum of each group of an accumulation over the partitions so far, by its stored key. */
+    private @Nullable Map<Bytes, byte[]> groups;
+
+    private @Nullable KeyRange range;
+    private @Nullable ScanPrefix prefix;
+    private int visitCount;
+    private int scannedRowCount;
+    private long byteCount;
+
+    /** The reader uses the latest timestamp up to {@code frontier} that {@code lookUp} permits. */
+    LookUpReader(LookUp lookUp, long frontier) {
+        this.lookUp = lookUp;
+        timestamp = Math.clamp(frontier, lookUp.getMinTimestamp(), lookUp.timestamp());
+    }
+
+    LookUpResult readResult(ReplicaLookup replicas) {
+        try {
+            for (ByteReader partitions = new ByteReader(lookUp.partitions().getArray()); partitions.hasRemaining(); ) {
+                if (!ReplicaAccess.read(replicas, (int) partitions.readUnsigned(), timestamp, timestamp, this)) {
+                    return LookUpResult.DECLINED;
+                }
+            }
+        } catch (ReadRefusal | SqlException _) {
+            return LookUpResult.DECLINED;
+        }
+        if (groups != null) {
+            for (byte[] group : groups.values()) {
+                rows.add(Row.wrapEncoded(group));
+            }
+        }
+        return new LookUpResult(rows, scannedRowCount);
+    }
+
+    /** Returns the number of partitions and entries that {@link #readResult} has examined. */
+    int getVisitCount() {
+        return visitCount;
+    }
+
+    /** Adds the rows of {@code replica}, and returns false to decline the look-up. */
+    @Override
+    public Boolean apply(PartitionReplica replica) {
+        visitCount++;
+        StoredTable table = replica.resolveTable(lookUp.tableId());
+        if (table == null
+                || lookUp.columnCount() > table.getDefinition().columns().size()) {
+            return false;
+        }
+        if (lookUp.keyspaceId() == table.getId()
+                && lookUp.keyColumnCount() == table.getDefinition().primaryKey().size()) {
+            byte[] encoded =
+                    table.getKeyspace().openSnapshot(timestamp).get(lookUp.key().getArray());
+            return encoded == null || addRow(table, encoded);
+        }
+        DeltaTarget source = ReadPathSelector.findSource(table, lookUp.keyspaceId());
+        return source != null
+                && source.getKeyspace().getCoverage().contains(timestamp)
+                && !(source instanceof LocalAggregate aggregate && aggregate.hasOversizedRows(timestamp))
+                && scanRange(table, source);
+    }
+
+    private boolean scanRange(StoredTable table, DeltaTarget source) {
+        if (range == null) {
+            range = KeyRange.ofPrefix(lookUp.key());
+            prefix = range.findPrefix();
+        }
+        Keyspace keyspace = source.getKeyspace();
+        if (range.exceedsDerivedKeys()
+                || keyspace.getUnorderedKeyCount(prefix != null) > ReadExecution.MAX_INLINE_SORTED_KEY_COUNT) {
+            return false;
+        }
+        Snapshot indexedRows = null;
+        try (RangeScan scan = keyspace.openScan(timestamp, prefix)) {
+            for (Cursor entry = scan.startRange(range.lower(), range.upper()); entry != null; entry = scan.next()) {
+                if (++visitCount > MAX_VISIT_COUNT || entry.getValueLength() > MAX_BYTES) {
+                    return false;
+                }
+                if (entry.isTombstone()) {
+                    continue;
+                }
+                byte[] encoded;
+                if (source instanceof SecondaryIndex) {
+                    indexedRows = indexedRows == null ? table.getKeyspace().openSnapshot(timestamp) : indexedRows;
+                    encoded = Verify.verifyNotNull(
+                            indexedRows.get(SecondaryIndex.getPrimaryKey(entry)),
+                            "an index entry refers to a row that does not exist");
+                } else {
+                    encoded = Objects.requireNonNull(entry.copyValue());
+                }
+                if (!(source instanceof LocalAggregate ? addGroup(keyspace, entry, encoded) : addRow(table, encoded))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean addRow(StoredTable table, byte[] encoded) {
+        if (encoded.length > MAX_BYTES) {
+            return false;
+        }
+        Row row = table.resizeRow(Row.wrapEncoded(encoded), lookUp.columnCount());
+        rows.add(row);
+        return countRow(row.getEncoded().length);
+    }
+
+    private boolean addGroup(Keyspace keyspace, Cursor entry, byte[] encoded) {
+        groups = groups == null ? new LinkedHashMap<>() : groups;
+        groups.merge(Bytes.wrap(entry.copyKey()), encoded, keyspace.getOptions().kind()::addDeltas);
+        return countRow(encoded.length);
+    }
+
+    private boolean countRow(int rowBytes) {
+        scannedRowCount++;
+        byteCount += rowBytes;
+        return byteCount <= MAX_BYTES;
+    }
+}
