@@ -35,7 +35,7 @@ public final class SnapshotTracker implements AutoCloseable {
 
     private static final int MAX_CALLS_PER_GATEWAY = 4;
     /** The nodes divide these calls in flight among themselves, but each may have one. That bounds the leader's packets. */
-    private static final int MAX_CALLS_PER_CLUSTER = 48;
+    private static final int MAX_CALLS_PER_CLUSTER = 128;
 
     private final LeaderCaller leader;
     private final Platform platform;
