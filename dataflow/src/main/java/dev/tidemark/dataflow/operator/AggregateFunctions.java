@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.ExactSum;
 import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.sql.function.Aggregates;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.value.Intervals;
@@ -15,7 +16,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,28 +79,7 @@ final class AggregateFunctions {
                     new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
         }
         inputs.sort(new RowOrder(order));
-        if (call.function().equals("array_agg")) {
-            return inputs.isEmpty()
-                    ? null
-                    : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
-        }
-        return joinStrings(inputs);
-    }
-
-    private static @Nullable String joinStrings(List<Row> valuesAndDelimiters) {
-        StringBuilder result = null;
-        for (Row input : valuesAndDelimiters) {
-            if (input.get(0) instanceof String value) {
-                result = result == null ? new StringBuilder() : result.append(Objects.toString(input.get(1), ""));
-                if (result.append(value).length() > Limits.MAX_MESSAGE_BYTES) {
-                    throw new SqlException(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "result of string_agg exceeds " + Limits.MAX_MESSAGE_BYTES + " characters");
-                }
-                ValueMeter.reserveBytes(result.length());
-            }
-        }
-        return result == null ? null : result.toString();
+        return Aggregates.collectValues(call.function(), inputs);
     }
 
     private static double roundToFloat(double value) {

@@ -44,6 +44,8 @@ UPDATE: 'update'; USER: 'user'; USING: 'using'; VACUUM: 'vacuum'; VALUE: 'value'
 VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN: 'when'; WHERE: 'where';
 WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
 ACTION: 'action'; INITIALLY: 'initially'; MATCH: 'match'; SIMPLE: 'simple'; VALID: 'valid'; VALIDATE: 'validate';
+CURRENT: 'current'; FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; MATCHED: 'matched'; MERGE: 'merge';
+PRECEDING: 'preceding'; RANGE: 'range'; SETS: 'sets'; SOURCE: 'source'; TARGET: 'target'; UNBOUNDED: 'unbounded'; WITHIN: 'within';
 
 OPEN: '('; CLOSE_PARENTHESIS: ')'; OPEN_BRACKET: '['; CLOSE_BRACKET: ']';
 COMMA: ','; DOT: '.'; SEMICOLON: ';'; DOUBLE_COLON: '::';

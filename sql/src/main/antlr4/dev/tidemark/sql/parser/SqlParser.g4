@@ -21,7 +21,7 @@ dataStatement
     | DECLARE identifier BINARY? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)? FOR query  # declare
     ;
 
-plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete);
+plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete | merge);
 
 withOptions: WITH '(' option (',' option)* ')';
 option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
@@ -38,6 +38,12 @@ onConflict
     ;
 update: UPDATE ONLY? qualifiedName (AS? identifier)? SET assignment (',' assignment)* (FROM fromList)? where? returning?;
 delete: DELETE FROM ONLY? qualifiedName (AS? identifier)? (USING fromList)? where? returning?;
+merge: MERGE INTO ONLY? qualifiedName (AS? identifier)? USING fromItem ON expression mergeClause+ returning?;
+mergeClause
+    : WHEN (MATCHED | NOT MATCHED BY SOURCE) (AND expression)? THEN (action=UPDATE SET assignment (',' assignment)* | action=DELETE | DO NOTHING)
+    | WHEN NOT MATCHED (BY TARGET)? (AND expression)? THEN
+        (action=INSERT nameList? (OVERRIDING SYSTEM VALUE)? (DEFAULT VALUES | VALUES '(' expressionList ')') | DO NOTHING)
+    ;
 assignment: (identifier | nameList) '=' expression;
 returning: RETURNING selectList;
 
@@ -135,11 +141,13 @@ queryTail: queryTerm (setOperator queryTerm)* orderBy? (limit | offset | locking
 setOperator: kind=(UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)?;
 queryTerm
     : SELECT (ALL | DISTINCT (ON '(' distinctOn=expressionList ')')?)? selectList? (FROM fromList)? where?
-        (GROUP BY ('(' ')' | groupBy=expressionList))? (HAVING having=expression)?    # select
+        (GROUP BY groupingItem (',' groupingItem)*)? (HAVING having=expression)?
+        (WINDOW namedWindow (',' namedWindow)*)?                                      # select
     | VALUES '(' expressionList ')' (',' '(' expressionList ')')*                     # values
     | TABLE qualifiedName                                                             # tableQuery
     | ('(' | OPEN_QUERY) query ')'                                                    # nestedQuery
     ;
+groupingItem: '(' ')' | GROUPING SETS '(' groupingItem (',' groupingItem)* ')' | expression;
 subquery: OPEN_QUERY query ')';
 selectList: selectItem (',' selectItem)*;
 selectItem: (qualifiedName '.')? star='*' | expression (AS label | identifier)?;
@@ -200,8 +208,9 @@ operand
     | TRIM '(' (BOTH | LEADING | TRAILING)? operands=expressionList? (FROM source=expressionList)? ')'  # trim
     | name=(CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP | LOCALTIME | CURRENT_USER | SESSION_USER | USER
         | CURRENT_ROLE | CURRENT_CATALOG | CURRENT_SCHEMA) ('(' INTEGER? ')')?        # contextValue
-    | functionName '(' (star='*' | (ALL | DISTINCT)? expressionList orderBy?)? ')' (FILTER '(' where ')')?
-        (OVER '(' window ')')?                                                        # call
+    | functionName '(' (star='*' | (ALL | DISTINCT)? expressionList order=orderBy?)? ')'
+        (WITHIN GROUP '(' groupOrder=orderBy ')')? (FILTER '(' where ')')?
+        (OVER ('(' window ')' | windowName=identifier))?                              # call
     | qualifiedName                                                                   # column
     | operand '[' expression ']'                                                      # subscript
     | operand '::' typeName                                                           # postfixCast
@@ -215,7 +224,10 @@ operand
     | left=operand (operator=OPERATOR_SYMBOL | OPERATOR '(' (identifier '.')? operator=. ')') right=operand  # binary
     ;
 expressionList: expression (',' expression)*;
-window: (PARTITION BY expressionList)? orderBy?;
+namedWindow: identifier AS '(' window ')';
+window: name=identifier?? (PARTITION BY expressionList)? orderBy? frame?;
+frame: unit=(ROWS | RANGE | GROUPS) (BETWEEN frameEdge AND frameEdge | frameEdge);
+frameEdge: UNBOUNDED (PRECEDING | FOLLOWING) | CURRENT ROW | operand (PRECEDING | FOLLOWING);
 intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
 
 typeName: (INTERVAL intervalUnit | simpleType) (array=ARRAY ('[' INTEGER ']')? | array='[' INTEGER? ']')?;
@@ -249,5 +261,6 @@ unreservedKeyword
     | TIMESTAMP | TRANSACTION | TRUNCATE | TYPE | UNCOMMITTED | UNKNOWN | UNLISTEN | UNLOGGED | UP | UPDATE | VACUUM
     | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
     | ACTION | INITIALLY | MATCH | SIMPLE | VALID | VALIDATE
+    | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL
     ;

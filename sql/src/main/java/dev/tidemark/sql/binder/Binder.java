@@ -124,6 +124,10 @@ public final class Binder {
                 .toList();
     }
 
+    public BoundWrite bindMerge(DataStatement.Merge merge) {
+        return bindWrite(merge.target(), scope -> new MergeBinder(context, merge, scope).bindMerge());
+    }
+
     public BoundWrite bindDelete(DataStatement.Delete delete) {
         return bindWrite(
                 delete.target(),

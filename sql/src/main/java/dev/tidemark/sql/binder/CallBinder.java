@@ -16,15 +16,11 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a call of a scalar function, aggregate, set-returning function or macro. */
 final class CallBinder {
-
-    private static final Set<String> GROUPING_KEYWORDS = Set.of("rollup", "cube", "grouping");
 
     private final ExpressionBinder binder;
     private final BindContext context;
@@ -45,8 +41,8 @@ final class CallBinder {
         if (isBuiltIn && Functions.isAggregate(name)) {
             return bindAggregate(call);
         }
-        if (GROUPING_KEYWORDS.contains(name)) {
-            throw SqlException.createUnsupported(name.toUpperCase(Locale.ROOT));
+        if (name.equals("grouping") && call.name().schema() == null) {
+            return bindGrouping(call);
         }
         if (name.equals("set_config")) {
             throw SqlException.createUnsupported("set_config other than as a column of a SELECT without clauses");
@@ -158,6 +154,18 @@ final class CallBinder {
         }
         context.getVolatileCalls().repeatAggregatedCalls(deferred, grouping.collectSourceIds());
         grouping.getDeferred().addAll(deferred);
-        return grouping.addAggregate(aggregate);
+        return DerivedAggregates.expandCall(aggregate, context.getFunctions(), grouping::addAggregate);
+    }
+
+    private Expression bindGrouping(ExpressionNode.Call call) {
+        List<Expression> keys = Relations.mapAll(binder.bindAll(call.arguments()), context::resolveUnknown);
+        Grouping grouping = binder.getScope().findGrouping(ColumnSets.collectIds(keys));
+        if (grouping == null) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "grouping operations are not allowed in " + clause.name());
+        }
+        if (keys.isEmpty() || keys.size() >= Integer.SIZE) {
+            throw new SqlException(SqlState.TOO_MANY_COLUMNS, "GROUPING must have between 1 and 31 arguments");
+        }
+        return grouping.addGroupingCall(keys);
     }
 }

@@ -3,15 +3,18 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.syntax.QueryNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Expresses the JSON aggregates by {@code array_agg}, and named arguments by positional ones. */
+/** Expresses the JSON and ordered-set aggregates by {@code array_agg}, and named arguments by positional ones. */
 final class CallRewrites {
     private static final List<String> INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
@@ -34,6 +37,14 @@ final class CallRewrites {
                 : call.arguments();
         return switch (name) {
             case "row_to_json" -> hasWholeRow ? copyCall(call, "to_json", call.arguments()) : null;
+            case "merge_action" ->
+                new ExpressionNode.ColumnReference(
+                        MergeBinder.ACTION_FIELD,
+                        MergeBinder.ACTION_FIELD,
+                        call.name().position());
+            case "percentile_cont", "percentile_disc", "mode" ->
+                throw new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
             case "json_object_agg" -> mergeObjects(call, "json");
             case "jsonb_agg" -> createCall(call, "to_jsonb", collectValues(call, elements));
             case "json_agg" ->
@@ -46,6 +57,31 @@ final class CallRewrites {
             case "jsonb_object_agg" -> mergeObjects(call, "jsonb");
             default -> null;
         };
+    }
+
+    /** Returns the equivalent of {@code call}, whose order is that of WITHIN GROUP. */
+    static ExpressionNode rewriteOrderedSet(ExpressionNode.Call call) {
+        String name = call.name().name();
+        if (!Set.of("percentile_cont", "percentile_disc", "mode").contains(name)
+                || call.order().size() != 1) {
+            throw SqlException.createUnsupported("WITHIN GROUP for this call of " + name);
+        }
+        QueryNode.SortItem order = call.order().getFirst();
+        ExpressionNode value = name.equals("percentile_cont")
+                ? createCall(call, "$continuous", order.expression())
+                : order.expression();
+        ExpressionNode sorted = new ExpressionNode.Call(
+                new QualifiedName(
+                        QualifiedName.CATALOG_SCHEMA, "array_agg", call.name().position()),
+                List.of(value),
+                false,
+                false,
+                List.of(new QueryNode.SortItem(value, order.descending(), order.nullsFirst())),
+                call.filter());
+        return ExpressionNode.Call.of(
+                "$" + name,
+                Relations.concat(List.of(sorted), call.arguments()),
+                call.name().position());
     }
 
     private static ExpressionNode mergeObjects(ExpressionNode.Call call, String type) {

@@ -28,6 +28,7 @@ final class ColumnNames {
             case ExpressionNode.ColumnReference column -> column.name();
             case ExpressionNode.Call call -> call.name().name();
             case ExpressionNode.WindowCall window -> findOwnName(window.call());
+            case ExpressionNode.OrderedSetCall ordered -> findOwnName(ordered.call());
             case ExpressionNode.Cast cast -> findOwnName(cast.operand());
             case ExpressionNode.Collate collate -> findOwnName(collate.operand());
             case ExpressionNode.Case choice -> findOwnName(choice.otherwise());

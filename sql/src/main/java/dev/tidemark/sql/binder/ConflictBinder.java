@@ -5,15 +5,12 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
-import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.KeyConflicts;
-import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
@@ -261,23 +258,7 @@ final class ConflictBinder {
         Projection groups = groupByKey(
                 new Projection(new Relation.Ordinal(proposed.relation(), null, rowNumber), proposed.columns()),
                 rowNumber);
-        List<Column> others = Relations.removeDuplicates(proposed.columns()).stream()
-                .filter(column -> !groups.columns().contains(column))
-                .toList();
-        List<AggregateCall> calls = Relations.concat(
-                others.stream().map(AggregateCall::createAnyValue).toList(), List.of(AggregateCall.COUNT_ROWS));
-        List<Column> results =
-                planning.createColumns(calls.stream().map(AggregateCall::type).toList());
-        Expression predicate = Guards.raiseIf(
-                new Comparison(ComparisonOperator.GREATER, results.getLast(), new Constant(1L, SqlType.INT8)),
-                KeyConflicts.REPEATED_KEY,
-                Expressions.TRUE);
-        Relation grouped =
-                new Relation.Aggregate(groups.relation(), Relations.removeDuplicates(groups.columns()), results, calls);
-        Map<Integer, Column> renaming = ColumnSets.mapById(others, results);
-        return new Projection(
-                new Relation.Filter(grouped, List.of(predicate)),
-                Relations.mapColumns(proposed.columns(), column -> ColumnSets.substituteColumns(column, renaming)));
+        return Guards.refuseRepeatedKeys(planning, groups, proposed.columns(), KeyConflicts.REPEATED_KEY);
     }
 
     /** Returns false if each column of the key is unassigned, or gets its own value from the existing or the proposed row. */

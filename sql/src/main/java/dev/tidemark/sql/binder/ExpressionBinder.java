@@ -142,6 +142,8 @@ final class ExpressionBinder {
             case ExpressionNode.Case choice -> bindCase(choice);
             case ExpressionNode.Call call ->
                 locateError(call.name().position(), () -> new CallBinder(this).bindCall(call));
+            case ExpressionNode.OrderedSetCall(ExpressionNode.Call call) ->
+                locateError(call.name().position(), () -> bind(CallRewrites.rewriteOrderedSet(call)));
             case ExpressionNode.WindowCall window ->
                 locateError(
                         window.call().name().position(),

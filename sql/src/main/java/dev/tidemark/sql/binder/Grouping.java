@@ -8,9 +8,11 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Collects the aggregates of one SELECT, and rewrites the expressions that are evaluated after grouping. */
@@ -28,6 +31,8 @@ final class Grouping {
     private final FromBinder.Source source;
     private final Map<AggregateCall, Column> aggregates = new LinkedHashMap<>();
     private final Map<Expression, Column> keysByExpression = new LinkedHashMap<>();
+    private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
+    private List<List<Expression>> sets = List.of();
     private final Set<Integer> rewrittenIds = new HashSet<>();
     private Relation input = Relation.UNIT;
     private BitSet inputIds = new BitSet();
@@ -45,7 +50,8 @@ final class Grouping {
     }
 
     BitSet getAggregateIds() {
-        return ColumnSets.collectIds(List.copyOf(aggregates.values()));
+        return ColumnSets.collectIds(
+                Relations.concat(List.copyOf(aggregates.values()), List.copyOf(groupingCalls.values())));
     }
 
     BitSet collectSourceIds() {
@@ -54,15 +60,29 @@ final class Grouping {
     }
 
     boolean hasAggregates() {
-        return !aggregates.isEmpty();
+        return !aggregates.isEmpty() || !groupingCalls.isEmpty();
     }
 
     Column addAggregate(AggregateCall call) {
         return aggregates.computeIfAbsent(call, _ -> context.getPlanning().createColumn(call.type()));
     }
 
-    /** Sets the rows to group, after all aggregates have been added. */
-    void setInput(Relation rows, List<Expression> keys) {
+    /** Returns the value of {@code GROUPING(keys)}. */
+    Column addGroupingCall(List<Expression> keys) {
+        return groupingCalls.computeIfAbsent(keys, _ -> context.getPlanning().createColumn(SqlType.INT4));
+    }
+
+    /** Sets the rows to group and the keys of each grouping set, after all aggregates have been added. */
+    void setInput(Relation rows, List<List<Expression>> keySets) {
+        sets = keySets;
+        List<Expression> keys = sets.size() == 1
+                ? sets.getFirst()
+                : sets.stream().flatMap(List::stream).distinct().toList();
+        if (!groupingCalls.keySet().stream().allMatch(keys::containsAll)) {
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "arguments to GROUPING must be grouping expressions of the associated query level");
+        }
         BitSet aggregateIds = getAggregateIds();
         keySetFunctions = deferred.findSetFunctions(keys);
         Relation expanded = deferred.attachSetFunctions(rows, keySetFunctions);
@@ -92,7 +112,7 @@ final class Grouping {
     /** Returns {@code expression} over the group keys and aggregates. */
     Expression rewrite(Expression expression) {
         Column key = keysByExpression.get(expression);
-        if (key != null && !ColumnSets.readsNoColumn(expression)) {
+        if (key != null && (sets.size() > 1 || !ColumnSets.readsNoColumn(expression))) {
             return key;
         }
         if (!(expression instanceof Column column)) {
@@ -108,7 +128,7 @@ final class Grouping {
                             .get(call.columns().indexOf(column)));
                 }
             }
-            if (!isDeterminedByKeys(input, column)) {
+            if (sets.size() > 1 || !isDeterminedByKeys(input, column)) {
                 throw createUngroupedError(column);
             }
             keysByExpression.put(column, column);
@@ -120,9 +140,48 @@ final class Grouping {
 
     /** Returns the groups, after all expressions have been rewritten. */
     Relation buildRelation() {
+        List<Column> keys = Relations.removeDuplicates(List.copyOf(keysByExpression.values()));
+        List<Column> groupingColumns = List.copyOf(groupingCalls.values());
+        if (sets.size() == 1) {
+            return Relations.createExtend(
+                    createAggregate(input, keys), groupingColumns, evaluateGroupingCalls(sets.getFirst()));
+        }
+        // Each set aggregates its own copy of the input, so replicas and views can do its work as for any GROUP BY.
+        PlanningContext planning = context.getPlanning();
+        Relation rows = Repeatability.makeRepeatable(planning, input);
+        List<Projection> branches = new ArrayList<>();
+        for (List<Expression> set : sets) {
+            List<Column> setKeys = set.stream()
+                    .map(key -> Objects.requireNonNull(keysByExpression.get(key)))
+                    .distinct()
+                    .toList();
+            List<Expression> values = new ArrayList<>();
+            keys.forEach(key -> values.add(setKeys.contains(key) ? key : new Expression.Constant(null, key.type())));
+            values.addAll(aggregates.values());
+            values.addAll(evaluateGroupingCalls(set));
+            branches.add(planning.copy(planning.materialize(createAggregate(rows, setKeys), values)));
+        }
+        return planning.checkRelation(new Relation.Union(
+                branches.stream().map(Projection::relation).toList(),
+                branches.stream().map(Projection::columns).toList(),
+                Relations.concat(keys, Relations.concat(List.copyOf(aggregates.values()), groupingColumns))));
+    }
+
+    /** Each result has one bit for each argument, which is 1 unless that is among the keys of {@code set}. */
+    private List<Expression> evaluateGroupingCalls(List<Expression> set) {
+        return groupingCalls.keySet().stream()
+                .<Expression>map(arguments -> new Expression.Constant(
+                        arguments.stream()
+                                .mapToLong(key -> set.contains(key) ? 0 : 1)
+                                .reduce(0, (mask, bit) -> 2 * mask + bit),
+                        SqlType.INT4))
+                .toList();
+    }
+
+    private Relation createAggregate(Relation rows, List<Column> keys) {
         return new Relation.Aggregate(
-                input,
-                Relations.removeDuplicates(List.copyOf(keysByExpression.values())),
+                rows,
+                keys,
                 List.copyOf(aggregates.values()),
                 aggregates.keySet().stream()
                         .map(call -> call.withInputOrder(inputOrder))

@@ -2,12 +2,24 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expression.Comparison;
+import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Projection;
+import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Builds expressions that raise an error for some rows. */
@@ -17,6 +29,28 @@ public final class Guards {
     /** Returns {@code value}, unless {@code condition} is true. */
     public static Expression raiseIf(Expression condition, SqlError error, Expression value) {
         return new Expression.Case(List.of(condition), List.of(new Expression.Raise(error, null, value.type())), value);
+    }
+
+    /** Returns the {@code columns} of the rows of {@code groups}, or fails with {@code error} if two have the same values in its columns. */
+    static Projection refuseRepeatedKeys(
+            PlanningContext planning, Projection groups, List<Column> columns, SqlError error) {
+        List<Column> others = Relations.removeDuplicates(columns).stream()
+                .filter(column -> !groups.columns().contains(column))
+                .toList();
+        List<AggregateCall> calls = Relations.concat(
+                others.stream().map(AggregateCall::createAnyValue).toList(), List.of(AggregateCall.COUNT_ROWS));
+        List<Column> results =
+                planning.createColumns(calls.stream().map(AggregateCall::type).toList());
+        Expression predicate = raiseIf(
+                new Comparison(ComparisonOperator.GREATER, results.getLast(), new Constant(1L, SqlType.INT8)),
+                error,
+                Expressions.TRUE);
+        Relation grouped =
+                new Relation.Aggregate(groups.relation(), Relations.removeDuplicates(groups.columns()), results, calls);
+        Map<Integer, Column> renaming = ColumnSets.mapById(others, results);
+        return new Projection(
+                new Relation.Filter(grouped, List.of(predicate)),
+                Relations.mapColumns(columns, column -> ColumnSets.substituteColumns(column, renaming)));
     }
 
     /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}. */

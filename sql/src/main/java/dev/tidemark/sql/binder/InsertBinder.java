@@ -1,9 +1,7 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -57,7 +55,7 @@ final class InsertBinder {
     Binder.PastInsert bindPastInsert(
             DataStatement.Insert insert, BoundQuery source, Map<Integer, Set<Integer>> sourceColumns) {
         List<Integer> positions = RelationNames.getColumns(table, insert.columnNames());
-        checkWidth(insert, source.outputs().size(), positions);
+        checkWidth(insert.columnNames(), source.outputs().size(), positions);
         List<Expression> outputs = IntStream.range(0, source.outputs().size())
                 .mapToObj(index -> convertValue(
                         insert, positions.get(index), source.outputs().get(index)))
@@ -90,7 +88,7 @@ final class InsertBinder {
 
     private Relation bindQuery(DataStatement.Insert insert, QueryNode source, List<Integer> positions) {
         BoundQuery query = new QueryBinder(context).bindQuery(source, outer).moveOrderToRelation(context);
-        checkWidth(insert, query.outputs().size(), positions);
+        checkWidth(insert.columnNames(), query.outputs().size(), positions);
         for (int index = 0; index < query.outputs().size(); index++) {
             values.put(
                     positions.get(index),
@@ -104,7 +102,7 @@ final class InsertBinder {
     /** A column that is DEFAULT in only some rows gets a second column that marks those rows. */
     private Relation bindValues(DataStatement.Insert insert, QueryNode.ValuesList list, List<Integer> positions) {
         int width = ValuesBinder.getWidth(list);
-        checkWidth(insert, width, positions);
+        checkWidth(insert.columnNames(), width, positions);
         ValuesBinder binder = new ValuesBinder(context, outer);
         long[] defaultCounts = IntStream.range(0, width)
                 .mapToLong(index -> list.rows().stream()
@@ -154,25 +152,17 @@ final class InsertBinder {
         return relation.relation();
     }
 
-    private static void checkWidth(DataStatement.Insert insert, int width, List<Integer> positions) {
+    static void checkWidth(List<String> columnNames, int width, List<Integer> positions) {
         if (width > positions.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
         }
-        if (width < insert.columnNames().size()) {
+        if (width < columnNames.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
     }
 
     private Expression convertValue(DataStatement.Insert insert, int position, Expression value) {
-        ColumnDefinition column = table.columns().get(position);
-        if (column.generatedAlways() && !insert.overridingSystemValue()) {
-            throw SqlError.of(
-                            SqlState.GENERATED_ALWAYS,
-                            "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"")
-                    .withHint("Use OVERRIDING SYSTEM VALUE to override.")
-                    .toException();
-        }
-        return context.castForColumn(value, column);
+        return target.convertInsertedValue(position, value, insert.overridingSystemValue());
     }
 
     private Projection completeRows(Relation rows) {

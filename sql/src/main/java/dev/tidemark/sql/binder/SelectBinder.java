@@ -12,9 +12,7 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
-import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -98,16 +96,10 @@ final class SelectBinder {
 
     private void applyGrouping(SelectList list, Expression having) {
         ExpressionBinder binder = new ExpressionBinder(context, scope, Clause.createRowClause("GROUP BY", deferred));
-        List<Expression> keys = new ArrayList<>();
-        for (ExpressionNode item : Objects.requireNonNullElse(select.groupBy(), List.<ExpressionNode>of())) {
-            for (ExpressionNode node :
-                    item instanceof ExpressionNode.RowConstructor row ? row.elements() : List.of(item)) {
-                keys.add(list.bindKey(node, "GROUP BY", true, binder));
-                SelectList.checkColumnCount(keys.size());
-            }
-        }
-        windows.checkNotReadBy(keys, "GROUP BY");
-        grouping.setInput(relation, keys);
+        List<List<Expression>> sets = new GroupingSets(node -> list.bindKey(node, "GROUP BY", true, binder))
+                .expandClause(Objects.requireNonNullElse(select.groupBy(), List.of()));
+        sets.forEach(keys -> windows.checkNotReadBy(keys, "GROUP BY"));
+        grouping.setInput(relation, sets);
         windows.mapOperands(grouping::rewrite);
         outputs = Relations.mapAll(outputs, grouping::rewrite);
         order = AggregateCall.mapOrder(order, grouping::rewrite);

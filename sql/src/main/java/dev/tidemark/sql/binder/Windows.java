@@ -19,6 +19,7 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
+import dev.tidemark.sql.syntax.WindowFrame;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,13 +46,16 @@ final class Windows {
             TypeKind.TIMESTAMP,
             TypeKind.TIMESTAMPTZ);
 
-    private static final Set<SqlType> RUNNING_SUM_TYPES = Set.of(SqlType.INT8, SqlType.NUMERIC, SqlType.FLOAT8);
+    private static final Set<SqlType> RUNNING_SUM_TYPES =
+            Set.of(SqlType.INT8, SqlType.NUMERIC, SqlType.FLOAT8, SqlType.INTERVAL);
 
     private final BindContext context;
     private final DeferredColumns deferred;
     private final List<Map.Entry<Call, Column>> calls = new ArrayList<>();
 
     private record Window(List<Expression> partitionKeys, List<AggregateCall.Ordering> order) {}
+
+    private record Framing(Window window, WindowFrame frame, List<Expression> operands) {}
 
     /** {@code function} is an aggregate over the whole partition if {@code isAggregate}, and otherwise one of {@link WindowFunctions}. */
     private record Call(Window window, AggregateCall function, boolean isAggregate) {
@@ -67,7 +71,7 @@ final class Windows {
         this.deferred = deferred;
     }
 
-    Column bindCall(ExpressionNode.WindowCall node, ExpressionBinder outer) {
+    Expression bindCall(ExpressionNode.WindowCall node, ExpressionBinder outer) {
         ExpressionNode.Call call = node.call();
         if (call.distinct() || !call.order().isEmpty()) {
             throw SqlException.createUnsupported("DISTINCT or ORDER BY in the arguments of a window function");
@@ -79,27 +83,50 @@ final class Windows {
         List<AggregateCall.Ordering> order = binder.bindOrder(node.order());
         Window window =
                 new Window(Relations.mapAll(binder.bindAll(node.partitionKeys()), context::resolveUnknown), order);
-        Call bound;
-        if (Functions.isAggregate(call.name().name())) {
-            ResolvedCall resolved =
-                    context.getFunctions().resolveAggregate(call.name().name(), arguments);
-            AggregateCall aggregate = new AggregateCall(
-                    resolved.function(),
-                    resolved.arguments(),
-                    false,
-                    call.filter() == null ? null : binder.bindCondition(call.filter(), "FILTER"),
-                    resolved.types().getFirst());
-            if (aggregate.filter() instanceof Expression filter) {
-                aggregate = AggregateCall.mapCall(aggregate, deferred.createErrorDeferral(filter));
+        Framing framing = new Framing(window, node.frame(), new FrameBinder(binder).bindOperands(node, order));
+        if (!Functions.isAggregate(call.name().name())) {
+            if (call.filter() != null) {
+                throw SqlException.createUnsupported("FILTER for a window function that is not an aggregate");
             }
-            bound = window.order().isEmpty()
-                    ? new Call(window, aggregate, true)
-                    : new Call(window, toRunningAggregate(aggregate), false);
-        } else if (call.filter() != null) {
-            throw SqlException.createUnsupported("FILTER for a window function that is not an aggregate");
-        } else {
-            bound = new Call(window, resolveFunction(call.name().name(), arguments), false);
+            AggregateCall function = resolveFunction(call.name().name(), arguments);
+            return function.function().endsWith("_value")
+                    ? addFramedCall(framing, function)
+                    : addCall(new Call(window, function, false));
         }
+        ResolvedCall resolved =
+                context.getFunctions().resolveAggregate(call.name().name(), arguments);
+        AggregateCall aggregate = new AggregateCall(
+                resolved.function(),
+                resolved.arguments(),
+                false,
+                call.filter() == null ? null : binder.bindCondition(call.filter(), "FILTER"),
+                resolved.types().getFirst());
+        if (aggregate.filter() instanceof Expression filter) {
+            aggregate = AggregateCall.mapCall(aggregate, deferred.createErrorDeferral(filter));
+        }
+        boolean isWholePartition = order.isEmpty() && node.frame().equals(WindowFrame.DEFAULT);
+        return DerivedAggregates.expandCall(
+                aggregate,
+                context.getFunctions(),
+                primitive -> isWholePartition
+                        ? addCall(new Call(window, primitive, true))
+                        : addFramedAggregate(framing, primitive));
+    }
+
+    private Column addFramedCall(Framing framing, AggregateCall function) {
+        List<AggregateCall.Ordering> order = framing.window().order();
+        String name = WindowFunctions.formatName(
+                function.function(),
+                framing.frame(),
+                !order.isEmpty() && order.getFirst().descending());
+        return addCall(new Call(
+                framing.window(),
+                new AggregateCall(
+                        name, Relations.concat(function.arguments(), framing.operands()), false, null, function.type()),
+                false));
+    }
+
+    private Column addCall(Call bound) {
         for (Map.Entry<Call, Column> entry : calls) {
             context.getPlanning().chargeSteps(1);
             if (entry.getKey().equals(bound)) {
@@ -115,6 +142,16 @@ final class Windows {
         List<Expression> operands = new ArrayList<>(arguments);
         switch (name + "/" + arguments.size()) {
             case "row_number/0", "rank/0", "dense_rank/0" -> {}
+            case "percent_rank/0", "cume_dist/0" -> {
+                return new AggregateCall(name, List.of(), false, null, SqlType.FLOAT8);
+            }
+            case "ntile/1" ->
+                operands = List.of(context.getFunctions()
+                        .castExpression(arguments.getFirst(), SqlType.INT4, CastContext.IMPLICIT));
+            case "nth_value/2" ->
+                operands = List.of(
+                        context.resolveUnknown(arguments.getFirst()),
+                        context.getFunctions().castExpression(arguments.getLast(), SqlType.INT4, CastContext.IMPLICIT));
             case "first_value/1", "last_value/1" -> operands.replaceAll(context::resolveUnknown);
             case "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" -> {
                 List<Expression> values = context.unifyTypes(
@@ -139,22 +176,49 @@ final class Windows {
                 operands.isEmpty() ? SqlType.INT8 : operands.getFirst().type());
     }
 
-    /** Returns a call with one argument, which is NULL for the rows that {@code aggregate} skips. */
-    private AggregateCall toRunningAggregate(AggregateCall aggregate) {
+    private Expression addFramedAggregate(Framing framing, AggregateCall aggregate) {
+        Functions functions = context.getFunctions();
         Expression argument = aggregate.arguments().isEmpty()
                 ? Expressions.TRUE
                 : aggregate.arguments().getFirst();
-        if (aggregate.function().equals("sum") && RUNNING_SUM_TYPES.contains(aggregate.type())) {
-            argument = context.getFunctions().castExpression(argument, aggregate.type(), CastContext.IMPLICIT);
-        } else if (!Set.of("count", "min", "max").contains(aggregate.function())) {
-            throw SqlException.createUnsupported(
-                    aggregate.function() + " of " + argument.type() + " over a window with ORDER BY");
-        }
-        if (aggregate.filter() != null) {
-            argument = new Expression.Case(
-                    List.of(aggregate.filter()), List.of(argument), new Constant(null, argument.type()));
-        }
-        return new AggregateCall(aggregate.function(), List.of(argument), false, null, aggregate.type());
+        SqlType type = aggregate.type();
+        return switch (aggregate.function()) {
+            case "count", "min", "max" -> addFilteredCall(framing, aggregate, aggregate.function(), argument);
+            case "bool_and" -> addFilteredCall(framing, aggregate, "min", argument);
+            case "bool_or" -> addFilteredCall(framing, aggregate, "max", argument);
+            case "sum" -> {
+                SqlType sumType = RUNNING_SUM_TYPES.contains(type) ? type : SqlType.FLOAT8;
+                Expression sum = addFilteredCall(
+                        framing,
+                        DerivedAggregates.replaceFunction(aggregate, "sum", argument, sumType),
+                        "sum",
+                        functions.castExpression(argument, sumType, CastContext.IMPLICIT));
+                yield sumType.equals(type) ? sum : functions.castExpression(sum, type, CastContext.ASSIGNMENT);
+            }
+            case "avg" ->
+                functions.resolveOperator(
+                        "/",
+                        addFramedAggregate(
+                                framing, DerivedAggregates.replaceFunction(aggregate, "sum", argument, type)),
+                        addFramedAggregate(
+                                framing,
+                                DerivedAggregates.replaceFunction(aggregate, "count", argument, SqlType.INT8)));
+            case "array_agg", "string_agg" -> {
+                // The record is NULL only for the rows that the filter skips.
+                yield addFilteredCall(
+                        framing, aggregate, aggregate.function(), BoundWrite.createRow(aggregate.arguments()));
+            }
+            default -> throw SqlException.createUnsupported(aggregate.function() + " over a window frame");
+        };
+    }
+
+    /** Adds {@code function} of {@code argument}, which becomes NULL for the rows that {@code aggregate} skips. */
+    private Column addFilteredCall(Framing framing, AggregateCall aggregate, String function, Expression argument) {
+        Expression value = aggregate.filter() == null
+                ? argument
+                : new Expression.Case(
+                        List.of(aggregate.filter()), List.of(argument), new Constant(null, argument.type()));
+        return addFramedCall(framing, new AggregateCall(function, List.of(value), false, null, aggregate.type()));
     }
 
     void checkNotReadBy(List<Expression> expressions, String clauseName) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -112,6 +113,18 @@ final class WriteTarget {
         return functions.resolveOperator("+", offset, new Constant(numbering.firstValue(), SqlType.INT8));
     }
 
+    Expression convertInsertedValue(int position, Expression value, boolean overridesSystemValue) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.generatedAlways() && !overridesSystemValue) {
+            throw SqlError.of(
+                            SqlState.GENERATED_ALWAYS,
+                            "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"")
+                    .withHint("Use OVERRIDING SYSTEM VALUE to override.")
+                    .toException();
+        }
+        return context.castForColumn(value, column);
+    }
+
     /** Returns the new value of each assigned column, by position. */
     Map<Integer, Expression> bindAssignments(List<DataStatement.Assignment> assignments, ExpressionBinder binder) {
         Map<Integer, Supplier<Expression>> conversions = new LinkedHashMap<>();
@@ -219,6 +232,26 @@ final class WriteTarget {
             @Nullable RowVersion oldRow,
             @Nullable RowVersion newRow,
             List<Scope.Field> otherFields) {
+        List<Column> row =
+                Objects.requireNonNull(newRow != null ? newRow : oldRow).columns();
+        return finishWrite(ordered, oldRow, newRow, () -> Relations.concat(createFields(row), otherFields));
+    }
+
+    /** As {@link #finishWrite}. RETURNING sees {@code sourceFields} first, and then {@code row} as the table. */
+    BoundWrite finishMerge(
+            Relation relation, List<Column> row, RowVersion oldRow, RowVersion newRow, List<Scope.Field> sourceFields) {
+        return finishWrite(
+                new RowOrders.Ordered(relation, List.of()),
+                oldRow,
+                newRow,
+                () -> Relations.concat(sourceFields, createFields(row)));
+    }
+
+    private BoundWrite finishWrite(
+            RowOrders.Ordered ordered,
+            @Nullable RowVersion oldRow,
+            @Nullable RowVersion newRow,
+            Supplier<List<Scope.Field>> returnedFields) {
         Relation relation = ordered.relation();
         BoundWrite write = BoundWrite.create(
                 table.id(), relation, oldRow == null ? null : oldRow.value(), newRow == null ? null : newRow.value());
@@ -232,10 +265,9 @@ final class WriteTarget {
                                 .map(column -> new Constant(null, column.type()))
                                 .toList());
         SelectList list = bindReturning(
-                Objects.requireNonNull(newRow != null ? newRow : oldRow).columns(),
+                returnedFields.get(),
                 oldRow == null ? nulls.columns() : oldRow.columns(),
                 newRow == null ? nulls.columns() : newRow.columns(),
-                otherFields,
                 deferred);
         List<Expression> values = Relations.mapAll(list.outputs(), context::resolveUnknown);
         Relation attached = deferred.attachColumns(nulls.relation(), values);
@@ -261,17 +293,13 @@ final class WriteTarget {
     /** Binds RETURNING over {@code row} only for the types of its parameters, which PostgreSQL infers before those of an UPDATE's SET clause. */
     void inferReturningTypes(List<Column> row, List<Scope.Field> otherFields) {
         if (hasReturningClause() && context.hasUntypedParameters()) {
-            bindReturning(row, row, row, otherFields, new DeferredColumns(context));
+            bindReturning(Relations.concat(createFields(row), otherFields), row, row, new DeferredColumns(context));
         }
     }
 
     private SelectList bindReturning(
-            List<Column> row,
-            List<Column> oldRow,
-            List<Column> newRow,
-            List<Scope.Field> otherFields,
-            DeferredColumns subqueries) {
-        List<Scope.Field> fields = Relations.concat(createFields(row), otherFields);
+            List<Scope.Field> returnedFields, List<Column> oldRow, List<Column> newRow, DeferredColumns subqueries) {
+        List<Scope.Field> fields = new ArrayList<>(returnedFields);
         addVersionFields("old", oldRow, fields);
         addVersionFields("new", newRow, fields);
         return SelectList.bindItems(

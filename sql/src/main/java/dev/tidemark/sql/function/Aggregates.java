@@ -1,11 +1,18 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.base.Splitter;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The signatures of the aggregates, each mapped to the name under which the dataflow implements it. */
-final class Aggregates {
+public final class Aggregates {
     private static final OverloadTable<String> OVERLOADS = new OverloadTable<>();
 
     static {
@@ -21,6 +28,21 @@ final class Aggregates {
                 "array_agg", "(anyelement):anyarray");
         declarations.forEach((name, overloads) ->
                 Splitter.on(' ').split(overloads).forEach(overload -> OVERLOADS.addOverload(name + overload, name)));
+        Map.of(
+                        "stddev stddev_samp",
+                        "stddev_samp",
+                        "stddev_pop",
+                        "stddev_pop",
+                        "variance var_samp",
+                        "var_samp",
+                        "var_pop",
+                        "var_pop")
+                .forEach((names, function) -> {
+                    for (String type : List.of("int2", "int4", "int8", "numeric")) {
+                        OVERLOADS.addOverload(names + "(" + type + "):numeric", function);
+                    }
+                    OVERLOADS.addOverload(names + "(float8):float8", function);
+                });
         OVERLOADS.addOverload("every(bool):bool", "bool_and");
         for (String name : List.of("min", "max")) {
             for (String type : Splitter.on(' ')
@@ -35,6 +57,32 @@ final class Aggregates {
 
     static List<Signature> getSignatures(String name) {
         return OVERLOADS.getSignatures(name);
+    }
+
+    /** Returns {@code array_agg} or {@code string_agg} of {@code inputs}, each of which starts with the arguments of one row. */
+    public static @Nullable Object collectValues(String function, List<Row> inputs) {
+        if (function.equals("string_agg")) {
+            return joinStrings(inputs);
+        }
+        return inputs.isEmpty()
+                ? null
+                : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
+    }
+
+    private static @Nullable String joinStrings(List<Row> valuesAndDelimiters) {
+        StringBuilder result = null;
+        for (Row input : valuesAndDelimiters) {
+            if (input.get(0) instanceof String value) {
+                result = result == null ? new StringBuilder() : result.append(Objects.toString(input.get(1), ""));
+                if (result.append(value).length() > Limits.MAX_MESSAGE_BYTES) {
+                    throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "result of string_agg exceeds " + Limits.MAX_MESSAGE_BYTES + " characters");
+                }
+                ValueMeter.reserveBytes(result.length());
+            }
+        }
+        return result == null ? null : result.toString();
     }
 
     static String getFunctionName(String identifier) {

@@ -64,6 +64,7 @@ public final class FunctionRegistry {
         TemporalBounds.defineAll(registry);
         JsonFunctions.defineAll(registry);
         ArrayFunctions.defineAll(registry);
+        StatisticsFunctions.defineAll(registry);
         SystemFunctions.defineAll(registry);
         return registry;
     }

@@ -1,10 +1,16 @@
 package dev.tidemark.sql.function;
 
+import com.google.common.base.Splitter;
+import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.syntax.WindowFrame;
 import dev.tidemark.sql.value.Floats;
+import dev.tidemark.sql.value.Intervals;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,13 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The set-returning function that evaluates window functions over one partition. The frame of a row runs from the first row
- * to its last peer, the last row with equal sort keys.
+ * The set-returning function that evaluates window functions over one partition.
  *
  * <p>Its arguments are an array of the partition's rows in order, and the name of each function. An element of the array is a
  * record of records: the columns to output, the sort keys, and the arguments of each function.
@@ -29,29 +37,30 @@ public final class WindowFunctions {
     private static final int OUTPUT_FIELD = 0;
     private static final int SORT_KEY_FIELD = 1;
 
+    private static final int FRAME_OPERAND_COUNT = 3;
+
     private final List<Row> elements;
+    private final WindowPartition partition;
 
-    /** For each row, the index of its first peer, the index of its last peer, and the 1-based number of its peer group. */
-    private final int[] firstPeers;
+    private WindowFunctions(Row array) {
+        elements = Arrays.stream(array.getValues()).map(Row.class::cast).toList();
+        partition = new WindowPartition(listFields(SORT_KEY_FIELD));
+    }
 
-    private final int[] lastPeers;
-    private final int[] groupNumbers;
-
-    private WindowFunctions(Row partition) {
-        elements = Arrays.stream(partition.getValues()).map(Row.class::cast).toList();
-        int rowCount = elements.size();
-        firstPeers = new int[rowCount];
-        lastPeers = new int[rowCount];
-        groupNumbers = new int[rowCount];
-        for (int first = 0, end = 0, groupNumber = 1; first < rowCount; first = end, groupNumber++) {
-            while (end < rowCount
-                    && Values.compare(getField(first, SORT_KEY_FIELD), getField(end, SORT_KEY_FIELD)) == 0) {
-                end++;
-            }
-            Arrays.fill(firstPeers, first, end, first);
-            Arrays.fill(lastPeers, first, end, end - 1);
-            Arrays.fill(groupNumbers, first, end, groupNumber);
-        }
+    /**
+     * Returns the name of {@code function} over {@code frame}. If that has an offset, the arguments must end with the operands of
+     * {@link WindowPartition#computeFrames}.
+     */
+    public static String formatName(String function, WindowFrame frame, boolean descending) {
+        return frame.equals(WindowFrame.DEFAULT)
+                ? function
+                : String.join(
+                        " ",
+                        function,
+                        frame.unit().name(),
+                        frame.start().name(),
+                        frame.end().name(),
+                        descending ? "DESC" : "ASC");
     }
 
     /** Returns the element of the array for one row. {@code arguments} has those of each function. */
@@ -71,36 +80,102 @@ public final class WindowFunctions {
             return Collections.emptyIterator();
         }
         WindowFunctions window = new WindowFunctions(partition);
-        List<@Nullable Object[]> results = IntStream.range(1, arguments.getWidth())
+        List<IntFunction<@Nullable Object>> results = IntStream.range(1, arguments.getWidth())
                 .mapToObj(
                         index -> window.evaluateFunction(String.valueOf(arguments.get(index)), SORT_KEY_FIELD + index))
                 .toList();
         return IntStream.range(0, partition.getWidth())
                 .mapToObj(index -> window.getField(index, OUTPUT_FIELD)
-                        .concat(Row.of(
-                                results.stream().map(values -> values[index]).toArray())))
+                        .concat(Row.of(results.stream()
+                                .map(values -> values.apply(index))
+                                .toArray())))
                 .iterator();
     }
 
     /** Returns the value for each row of the function whose arguments are in {@code field}. */
-    private @Nullable Object[] evaluateFunction(String name, int field) {
-        @Nullable Object[] values = new Object[elements.size()];
-        switch (name) {
-            case "row_number" -> Arrays.setAll(values, index -> index + 1L);
-            case "rank" -> Arrays.setAll(values, index -> firstPeers[index] + 1L);
-            case "dense_rank" -> Arrays.setAll(values, index -> (long) groupNumbers[index]);
-            case "first_value" -> Arrays.fill(values, getField(0, field).get(0));
-            case "last_value" ->
-                Arrays.setAll(values, index -> getField(lastPeers[index], field).get(0));
-            case "lag" -> Arrays.setAll(values, index -> findNeighborValue(index, -1, field));
-            case "lead" -> Arrays.setAll(values, index -> findNeighborValue(index, 1, field));
-            case "count" -> accumulateValues(values, field, 0L, (count, _) -> (Long) count + 1);
-            case "sum" -> accumulateValues(values, field, null, WindowFunctions::addNumbers);
-            case "min" -> accumulateValues(values, field, null, BinaryOperator.minBy(Values::compare));
-            case "max" -> accumulateValues(values, field, null, BinaryOperator.maxBy(Values::compare));
-            default -> throw new IllegalArgumentException("unknown window function " + name);
+    private IntFunction<@Nullable Object> evaluateFunction(String name, int field) {
+        int rowCount = elements.size();
+        IntUnaryOperator firstPeer = index -> partition.getGroupStart(partition.getGroupNumber(index));
+        return switch (name) {
+            case "row_number" -> index -> index + 1L;
+            case "rank" -> index -> firstPeer.applyAsInt(index) + 1L;
+            case "dense_rank" -> index -> partition.getGroupNumber(index) + 1L;
+            case "percent_rank" -> index -> firstPeer.applyAsInt(index) / Math.max(rowCount - 1.0, 1);
+            case "cume_dist" ->
+                index -> partition.getGroupStart(partition.getGroupNumber(index) + 1L) / (double) rowCount;
+            case "ntile" -> index -> findTile(index, (Long) getField(0, field).get(0));
+            case "lag" -> index -> findNeighborValue(index, -1, field);
+            case "lead" -> index -> findNeighborValue(index, 1, field);
+            default -> evaluateOverFrames(Splitter.on(' ').splitToList(name), listFields(field));
+        };
+    }
+
+    /** {@code words} are those of {@link #formatName}. */
+    private IntFunction<@Nullable Object> evaluateOverFrames(List<String> words, List<Row> arguments) {
+        WindowFrame frame = words.size() == 1
+                ? WindowFrame.DEFAULT
+                : new WindowFrame(
+                        WindowFrame.Unit.valueOf(words.get(1)),
+                        WindowFrame.Edge.valueOf(words.get(2)),
+                        WindowFrame.Edge.valueOf(words.get(3)));
+        List<Row> operands = frame.start().hasOffset() || frame.end().hasOffset()
+                ? arguments.stream()
+                        .map(row -> row.slice(row.getWidth() - FRAME_OPERAND_COUNT, row.getWidth()))
+                        .toList()
+                : List.of();
+        WindowPartition.Frames frames =
+                partition.computeFrames(frame, words.getLast().equals("DESC"), operands);
+        int[] starts = frames.starts();
+        int[] ends = frames.ends();
+        @Nullable Object[] values = arguments.stream().map(row -> row.get(0)).toArray();
+        Function<BinaryOperator<Object>, IntFunction<@Nullable Object>> aggregation = combiner -> {
+            RangeAggregator aggregator = new RangeAggregator(values, combiner);
+            return index -> aggregator.combineRange(starts[index], ends[index]);
+        };
+        return switch (words.getFirst()) {
+            case "first_value" -> index -> starts[index] < ends[index] ? values[starts[index]] : null;
+            case "last_value" -> index -> starts[index] < ends[index] ? values[ends[index] - 1] : null;
+            case "nth_value" ->
+                index -> arguments.get(index).get(1) instanceof Long number
+                                && checkPositive(number, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value")
+                                        <= ends[index] - starts[index]
+                        ? values[(int) (starts[index] + number - 1)]
+                        : null;
+            case "count" -> {
+                long[] counts = new long[values.length + 1];
+                IntStream.range(0, values.length)
+                        .forEach(index -> counts[index + 1] = counts[index] + (values[index] == null ? 0 : 1));
+                yield index -> counts[ends[index]] - counts[starts[index]];
+            }
+            case "sum" -> aggregation.apply(WindowFunctions::addNumbers);
+            case "min" -> aggregation.apply(BinaryOperator.minBy(Values::compare));
+            case "max" -> aggregation.apply(BinaryOperator.maxBy(Values::compare));
+            case "array_agg", "string_agg" ->
+                index -> Aggregates.collectValues(
+                        words.getFirst(),
+                        Arrays.stream(values, starts[index], ends[index])
+                                .filter(Objects::nonNull)
+                                .map(Row.class::cast)
+                                .toList());
+            default -> throw new IllegalArgumentException("unknown window function " + words);
+        };
+    }
+
+    /** The first tiles get one row more than the others. */
+    private @Nullable Long findTile(int index, @Nullable Long tileCount) {
+        if (tileCount == null) {
+            return null;
         }
-        return values;
+        long size = elements.size() / checkPositive(tileCount, SqlState.INVALID_ARGUMENT_FOR_NTILE, "ntile");
+        long largeTileCount = elements.size() % tileCount;
+        return 1 + (index < largeTileCount * (size + 1) ? index / (size + 1) : (index - largeTileCount) / size);
+    }
+
+    private static long checkPositive(long argument, SqlState state, String function) {
+        if (argument <= 0) {
+            throw new SqlException(state, "argument of " + function + " must be greater than zero");
+        }
+        return argument;
     }
 
     /** The arguments in {@code field} are the value, the offset and the default. */
@@ -115,28 +190,21 @@ public final class WindowFunctions {
                 : arguments.get(2);
     }
 
-    private void accumulateValues(
-            @Nullable Object[] results, int field, @Nullable Object initial, BinaryOperator<Object> combiner) {
-        Object state = initial;
-        for (int index = 0; index < results.length; index++) {
-            Object value = getField(index, field).get(0);
-            if (value != null) {
-                state = state == null ? value : combiner.apply(state, value);
-            }
-            if (index == lastPeers[index]) {
-                Arrays.fill(results, firstPeers[index], index + 1, state);
-            }
-        }
-    }
-
     /** A sum is a {@code Long} only for 32-bit values, of which a partition has too few to overflow. */
     private static Object addNumbers(Object left, Object right) {
         return switch (left) {
             case Long value -> value + (Long) right;
             case Double value ->
                 Floats.checkResult(value + (Double) right, value.isInfinite() || ((Double) right).isInfinite(), true);
+            case Interval value -> Intervals.add(value, (Interval) right);
             default -> ((BigDecimal) left).add((BigDecimal) right);
         };
+    }
+
+    private List<Row> listFields(int field) {
+        return IntStream.range(0, elements.size())
+                .mapToObj(index -> getField(index, field))
+                .toList();
     }
 
     private Row getField(int index, int field) {

@@ -83,6 +83,7 @@ final class DataStatementBuilder {
             case DataStatement.Insert _ -> "INSERT 0";
             case DataStatement.Update _ -> "UPDATE";
             case DataStatement.Delete _ -> "DELETE";
+            case DataStatement.Merge _ -> "MERGE";
             case DataStatement.Truncate _ -> "TRUNCATE TABLE";
             case DataStatement.Declare _ -> "DECLARE CURSOR";
             case DataStatement.SetConstraints _ -> "SET CONSTRAINTS";
@@ -99,7 +100,7 @@ final class DataStatementBuilder {
     private StatementKind getKind(DataStatement node) {
         return switch (node) {
             case DataStatement.Select _, DataStatement.CopyOut _, DataStatement.Declare _ -> StatementKind.QUERY;
-            case DataStatement.Update _, DataStatement.Delete _, DataStatement.Truncate _ ->
+            case DataStatement.Update _, DataStatement.Delete _, DataStatement.Merge _, DataStatement.Truncate _ ->
                 StatementKind.READ_DEPENDENT_WRITE;
             case DataStatement.Insert insert ->
                 insert.onConflict() != null || queries.readsRelation()
@@ -139,8 +140,36 @@ final class DataStatementBuilder {
                     queries.buildFromList(delete.fromList()),
                     expressions.buildOptional(delete.where()));
         }
+        if (context.merge() != null) {
+            SqlParser.MergeContext merge = context.merge();
+            return new DataStatement.Merge(
+                    buildTarget(with, merge),
+                    queries.buildFromItem(merge.fromItem()),
+                    expressions.buildExpression(merge.expression()),
+                    merge.mergeClause().stream().map(this::buildMergeClause).toList());
+        }
         return new DataStatement.Select(
                 queries.buildQueryTail(with, context.queryTail()), expressions.buildOptional(context.asOf));
+    }
+
+    private DataStatement.MergeClause buildMergeClause(SqlParser.MergeClauseContext context) {
+        DataStatement.MergeMatch unmatched = context.SOURCE() != null
+                ? DataStatement.MergeMatch.NOT_MATCHED_BY_SOURCE
+                : DataStatement.MergeMatch.NOT_MATCHED_BY_TARGET;
+        DataStatement.MergeAction action = context.action == null
+                ? DataStatement.MergeAction.NOTHING
+                : DataStatement.MergeAction.valueOf(SqlLexer.VOCABULARY.getSymbolicName(context.action.getType()));
+        return new DataStatement.MergeClause(
+                context.NOT() == null ? DataStatement.MergeMatch.MATCHED : unmatched,
+                expressions.buildOptional(context.expression()),
+                action,
+                buildAssignments(context.assignment()),
+                context.INSERT() == null
+                        ? null
+                        : new DataStatement.MergeInsert(
+                                Tokens.getNames(context.nameList()),
+                                context.OVERRIDING() != null,
+                                expressions.buildList(context.expressionList())));
     }
 
     private DataStatement.Target buildTarget(List<QueryNode.CommonTable> with, ParserRuleContext write) {

@@ -377,13 +377,19 @@ final class ExpressionBuilder {
                 buildList(context.expressionList()),
                 context.star != null,
                 context.DISTINCT() != null,
-                queries.buildOrder(context.orderBy()),
+                queries.buildOrder(context.groupOrder != null ? context.groupOrder : context.order),
                 buildOptional(context.where()));
-        SqlParser.WindowContext window = context.window();
-        return window == null
-                ? call
-                : new ExpressionNode.WindowCall(
-                        call, buildList(window.expressionList()), queries.buildOrder(window.orderBy()));
+        if (context.groupOrder == null) {
+            return context.OVER() == null ? call : queries.getWindows().buildCall(call, context);
+        }
+        if (context.OVER() != null) {
+            throw SqlException.createUnsupported("OVER for an ordered-set aggregate");
+        }
+        if (context.order != null || call.distinct()) {
+            throw Tokens.createSyntaxError(
+                    "cannot use DISTINCT or a second ORDER BY with WITHIN GROUP", context.getStart());
+        }
+        return new ExpressionNode.OrderedSetCall(call);
     }
 
     private static ExpressionNode buildColumn(QualifiedNameContext context) {

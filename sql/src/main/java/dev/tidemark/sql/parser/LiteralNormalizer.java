@@ -38,14 +38,18 @@ public final class LiteralNormalizer {
     public record Normalized(
             String sourceText, String text, List<SqlType> parameterTypes, List<String> parameterTexts) {}
 
-    /** Returns null unless {@code text} is one SELECT, INSERT, UPDATE or DELETE with replaceable literals and no parameters. */
+    /** Returns null unless {@code text} is one SELECT, INSERT, UPDATE, DELETE or MERGE with replaceable literals and no parameters. */
     public static @Nullable Normalized normalize(String text) {
         try {
             StatementSplitter splitter = new StatementSplitter(text);
             List<Token> tokens = splitter.readStatement();
             return switch (StatementSplitter.getType(tokens, 0)) {
-                case SqlLexer.SELECT, SqlLexer.INSERT, SqlLexer.UPDATE, SqlLexer.DELETE, SqlLexer.WITH ->
-                    splitter.readStatement().isEmpty() ? replaceLiterals(tokens) : null;
+                case SqlLexer.SELECT,
+                        SqlLexer.INSERT,
+                        SqlLexer.UPDATE,
+                        SqlLexer.DELETE,
+                        SqlLexer.MERGE,
+                        SqlLexer.WITH -> splitter.readStatement().isEmpty() ? replaceLiterals(tokens) : null;
                 default -> null;
             };
         } catch (SqlException _) {

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the syntax trees of queries, and notes whether they name a table or view. One instance serves one statement. */
 final class QueryBuilder {
     private final ExpressionBuilder expressions = new ExpressionBuilder(this);
+    private final WindowBuilder windows = new WindowBuilder(this);
     private final List<String> visibleCommonTables = new ArrayList<>();
     private boolean readsRelation;
 
@@ -51,6 +52,10 @@ final class QueryBuilder {
 
     ExpressionBuilder getExpressions() {
         return expressions;
+    }
+
+    WindowBuilder getWindows() {
+        return windows;
     }
 
     boolean readsRelation() {
@@ -99,7 +104,7 @@ final class QueryBuilder {
         return new QueryNode(
                 commonTables,
                 body,
-                buildOrder(context.orderBy()),
+                windows.buildWithWindows(context.queryTerm(0), () -> buildOrder(context.orderBy())),
                 buildLimit(context.limit(0)),
                 offset,
                 context.locking().stream().map(QueryBuilder::buildLockingClause).toList());
@@ -167,14 +172,16 @@ final class QueryBuilder {
     private QueryNode.Body buildTerm(QueryTermContext context) {
         return switch (context) {
             case SelectContext select ->
-                new QueryNode.Select(
-                        select.DISTINCT() != null && select.distinctOn == null,
-                        expressions.buildList(select.distinctOn),
-                        buildSelectList(select.selectList()),
-                        buildFromList(select.fromList()),
-                        expressions.buildOptional(select.where()),
-                        select.GROUP() == null ? null : expressions.buildList(select.groupBy),
-                        expressions.buildOptional(select.having));
+                windows.buildWithWindows(
+                        select,
+                        () -> new QueryNode.Select(
+                                select.DISTINCT() != null && select.distinctOn == null,
+                                expressions.buildList(select.distinctOn),
+                                buildSelectList(select.selectList()),
+                                buildFromList(select.fromList()),
+                                expressions.buildOptional(select.where()),
+                                select.GROUP() == null ? null : buildGroupingItems(select.groupingItem()),
+                                expressions.buildOptional(select.having)));
             case ValuesContext values ->
                 new QueryNode.ValuesList(values.expressionList().stream()
                         .map(expressions::buildList)
@@ -187,6 +194,22 @@ final class QueryBuilder {
                 yield query.isBodyOnly() ? query.body() : new QueryNode.Nested(query);
             }
         };
+    }
+
+    private List<ExpressionNode> buildGroupingItems(List<SqlParser.GroupingItemContext> items) {
+        return items.stream()
+                .map(item -> {
+                    if (item.SETS() != null) {
+                        QualifiedName name = new QualifiedName(
+                                null, ExpressionNode.Call.GROUPING_SETS, Tokens.getPosition(item.getStart()));
+                        return new ExpressionNode.Call(
+                                name, buildGroupingItems(item.groupingItem()), false, false, List.of(), null);
+                    }
+                    return item.expression() == null
+                            ? new ExpressionNode.RowConstructor(List.of())
+                            : expressions.buildExpression(item.expression());
+                })
+                .toList();
     }
 
     List<QueryNode.SelectItem> buildSelectList(@Nullable SelectListContext context) {
@@ -225,7 +248,7 @@ final class QueryBuilder {
                 : context.fromItem().stream().map(this::buildFromItem).toList();
     }
 
-    private FromNode buildFromItem(FromItemContext context) {
+    FromNode buildFromItem(FromItemContext context) {
         FromNode result = buildFromPrimary(context.fromPrimary());
         for (JoinContext join : context.join()) {
             countChainedOperator();

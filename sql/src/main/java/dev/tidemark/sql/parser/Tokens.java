@@ -34,7 +34,7 @@ final class Tokens {
 
     /** The lexer grammar declares all keywords in one run. */
     static boolean isKeyword(Token token) {
-        return token.getType() >= SqlLexer.ABORT && token.getType() <= SqlLexer.ZONE;
+        return token.getType() >= SqlLexer.ABORT && token.getType() < SqlLexer.OPEN;
     }
 
     static int getPosition(Token token) {

@@ -16,7 +16,7 @@ final class UnsupportedSyntax {
     private static final int CONTEXT_TOKEN_COUNT = 3;
 
     private static final Pattern STATEMENT = Pattern.compile(
-            "(?:CALL|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MERGE|MOVE|NOTIFY|REASSIGN"
+            "(?:CALL|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
                     + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
                     + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
                     + "|SET (?:LOCAL |SESSION )?(?:ROLE|SCHEMA|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT|XML OPTION|NAMES)"
@@ -29,7 +29,7 @@ final class UnsupportedSyntax {
     /** Words of PostgreSQL's grammar that this grammar lacks. One of them at or just before the failure names the feature. */
     private static final Set<String> MISSING_KEYWORDS = Set.of("""
 ACCESS ASYMMETRIC ATTACH BYPASSRLS CLUSTER COLLATION COMPRESSION CONNECTION CREATEDB CREATEROLE CURRENT DETACH DISABLE \
-ENABLE ENFORCED EXPRESSION FORCE FREEZE INHERIT LOGGED MERGE NATIONAL NFC NFD NFKC NFKD NOBYPASSRLS NOCREATEDB \
+ENABLE ENFORCED EXPRESSION FORCE FREEZE INHERIT LOGGED NATIONAL NFC NFD NFKC NFKD NOBYPASSRLS NOCREATEDB \
 NOCREATEROLE NOINHERIT NOLOGIN NOREPLICATION NOSUPERUSER OIDS OWNER REPLICA REPLICATION SCHEMA SETOF STATISTICS STORAGE SYSID \
 TABLESPACE VALID""".split(" "));
 
@@ -39,16 +39,11 @@ TABLESPACE VALID""".split(" "));
 
     /** Each pattern is searched in the tokens around the failing one, which is preceded by {@code @}. */
     private static final List<Feature> FEATURES = List.of(
-            new Feature("\\) OVER (\\( )?@(?!ROWS|RANGE|GROUPS)\\w|@WINDOW\\b", "a named window"),
-            new Feature(
-                    "@(ROWS|RANGE|GROUPS) (BETWEEN|UNBOUNDED|CURRENT|INTERVAL|[\\d$(]|\\S+ PRECEDING)",
-                    "a window frame"),
-            new Feature("WITHIN @?GROUP", "WITHIN GROUP"),
+            new Feature("(ROW|PRECEDING|FOLLOWING) @EXCLUDE", "a window frame with EXCLUDE"),
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
             new Feature(
                     "(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)|^.* \\) @(INSERT INTO|UPDATE \\w+ SET|DELETE FROM)",
                     "a data-modifying statement in WITH"),
-            new Feature("GROUPING @?SETS", "GROUPING SETS"),
             new Feature("@TABLESAMPLE", "TABLESAMPLE"),
             new Feature("EXCLUDE @|@EXCLUDE", "an exclusion constraint"),
             new Feature(
@@ -94,7 +89,7 @@ TABLESPACE VALID""".split(" "));
                     "[\\w)?] @(ALL|ASC|CHECK|COLUMN|DEFAULT|DESC|END|FULL|LEFT|RIGHT|TABLE|UNIQUE|USER)( ,| FROM|$)",
                     "a reserved word as an alias without AS"),
             new Feature("@SIMILAR \\?|SIMILAR @\\?|FOR \\S+ @FROM", "this form of SUBSTRING"),
-            new Feature("GROUP BY (@DISTINCT|@?ALL)|, \\( @\\)", "this form of GROUP BY"),
+            new Feature("GROUP BY (@DISTINCT|@?ALL)", "this form of GROUP BY"),
             new Feature("\\w \\) (@AS|AS @(?!OF\\b))", "an alias in this position"),
             new Feature("FOR @READ ONLY", "FOR READ ONLY"),
             new Feature("COLLATION FOR", "COLLATION FOR"),

@@ -113,6 +113,7 @@ final class DataStatementPlanner {
             case DataStatement.Insert insert -> planInsert(insert);
             case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
             case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
+            case DataStatement.Merge merge -> new Action.Write(planWrite(binder.bindMerge(merge)));
             case DataStatement.Truncate truncate -> new Action.Truncate(binder.planTruncate(truncate));
             case DataStatement.SetConstraints set -> planSetConstraints(set);
             case DataStatement.CopyIn copy -> planCopyIn(copy);

@@ -42,6 +42,10 @@ final class DirectCallCollector {
                 delete.using().forEach(this::visitFromItem);
                 visitCommonTables(delete.target().commonTables());
             }
+            case DataStatement.Merge merge -> {
+                visitFromItem(merge.source());
+                visitCommonTables(merge.target().commonTables());
+            }
             case DataStatement.Truncate _,
                     DataStatement.SetConstraints _,
                     DataStatement.CopyIn _,

@@ -27,6 +27,35 @@ public sealed interface DataStatement extends StatementNode {
     record Delete(
             Target target, List<FromNode> using, @Nullable ExpressionNode where) implements DataStatement {}
 
+    record Merge(Target target, FromNode source, ExpressionNode condition, List<MergeClause> clauses)
+            implements DataStatement {}
+
+    /** A WHEN clause of MERGE. */
+    record MergeClause(
+            MergeMatch match,
+            @Nullable ExpressionNode condition,
+            MergeAction action,
+            List<Assignment> assignments,
+            @Nullable MergeInsert insert) {}
+
+    /** {@code values} is empty for DEFAULT VALUES. */
+    record MergeInsert(List<String> columnNames, boolean overridingSystemValue, List<ExpressionNode> values) {}
+
+    /** The rows of the join that a {@link MergeClause} applies to. */
+    enum MergeMatch {
+        MATCHED,
+        NOT_MATCHED_BY_TARGET,
+        NOT_MATCHED_BY_SOURCE
+    }
+
+    /** What a {@link MergeClause} does. */
+    enum MergeAction {
+        INSERT,
+        UPDATE,
+        DELETE,
+        NOTHING
+    }
+
     record Truncate(List<QualifiedName> tables, boolean cascade) implements DataStatement {}
 
     /** SET CONSTRAINTS, which changes when the later writes of its transaction are checked. Empty {@code names} stand for ALL. */

@@ -76,6 +76,9 @@ public sealed interface ExpressionNode {
             List<QueryNode.SortItem> order,
             @Nullable ExpressionNode filter)
             implements ExpressionNode {
+        /** The name under which GROUPING SETS is a call, as ROLLUP and CUBE are. */
+        public static final String GROUPING_SETS = "$grouping_sets";
+
         /** Creates a call of a built-in scalar function. */
         public static Call of(String name, List<ExpressionNode> arguments, int position) {
             return new Call(
@@ -88,7 +91,15 @@ public sealed interface ExpressionNode {
         }
     }
 
-    /** {@code call OVER (PARTITION BY partitionKeys ORDER BY order)}. */
-    record WindowCall(Call call, List<ExpressionNode> partitionKeys, List<QueryNode.SortItem> order)
+    /** {@code call OVER (PARTITION BY partitionKeys ORDER BY order frame)}. {@code offsets} are those of the edges that have one. */
+    record WindowCall(
+            Call call,
+            List<ExpressionNode> partitionKeys,
+            List<QueryNode.SortItem> order,
+            WindowFrame frame,
+            List<ExpressionNode> offsets)
             implements ExpressionNode {}
+
+    /** A call whose {@link Call#order} is that of a WITHIN GROUP clause. */
+    record OrderedSetCall(Call call) implements ExpressionNode {}
 }

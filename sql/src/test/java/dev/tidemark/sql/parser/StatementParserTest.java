@@ -90,16 +90,13 @@ class StatementParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT sum(a) OVER (ORDER BY a ROWS 1 PRECEDING) FROM t  | window frame
-            SELECT sum(a) OVER w FROM t                              | named window
+            SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES)       | window frame
             SELECT x'31' IN (SELECT a FROM t)                        | string literal
             WITH RECURSIVE r AS (SELECT 1) TABLE r                   | WITH RECURSIVE
             WITH d AS (DELETE FROM t RETURNING a) TABLE d            | data-modifying
-            SELECT a FROM t GROUP BY GROUPING SETS ((a), ())         | GROUPING SETS
             SELECT * FROM t TABLESAMPLE system (1)                   | TABLESAMPLE
             SELECT a INTO u FROM t                                   | SELECT INTO
             SELECT a[1:2] FROM t                                     | array slice
-            SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a)    | WITHIN GROUP
             SELECT 1 FETCH FIRST 1 ROW WITH TIES                     | WITH TIES
             CREATE TABLE t (a int REFERENCES u MATCH FULL)           | MATCH FULL
             CREATE TABLE t (a int REFERENCES u ON DELETE SET DEFAULT) | foreign key
@@ -115,7 +112,6 @@ class StatementParserTest {
             ALTER TABLE t ALTER a DROP IDENTITY                      | IDENTITY
             ALTER TABLE t ALTER a TYPE text USING a + 1              | USING
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
-            MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE    | MERGE
             SELECT interval '1-2' year to month                      | range of fields
             CREATE TABLE t (a interval day)                          | range of fields
             SELECT (a, b) OVERLAPS (c, d) FROM t                     | OVERLAPS

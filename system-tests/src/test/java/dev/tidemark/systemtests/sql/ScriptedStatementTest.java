@@ -1,11 +1,17 @@
 package dev.tidemark.systemtests.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +28,10 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "index-paths.sql, false",
         "migrations.sql, false",
         "foreign-keys.sql, false",
+        "merge.sql, false",
+        "merge.sql, true",
+        "analytics.sql, false",
+        "analytics.sql, true",
         "windows.sql, false",
         "padding.sql, false",
         "padding.sql, true",
@@ -52,6 +62,37 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             }
         }
         differences.assertAll();
+    }
+
+    @Test
+    void everyWindowFrameAgreesWithPostgres() throws SQLException {
+        List<String> edges = List.of(
+                "UNBOUNDED PRECEDING",
+                "3 PRECEDING",
+                "1 PRECEDING",
+                "CURRENT ROW",
+                "0 FOLLOWING",
+                "2 FOLLOWING",
+                "UNBOUNDED FOLLOWING");
+        try (DatabasePair databases = new DatabasePair(cluster, false)) {
+            for (List<String> parts : Lists.cartesianProduct(List.of("ROWS", "RANGE", "GROUPS"), edges, edges)) {
+                String calls = Stream.of("value", "value DESC", "value NULLS FIRST", "value DESC NULLS LAST")
+                        .map(order -> "sum(n) OVER (ORDER BY %s%s %s BETWEEN %s AND %s)"
+                                .formatted(
+                                        order,
+                                        parts.getFirst().equals("ROWS") ? ", n" : "",
+                                        parts.get(0),
+                                        parts.get(1),
+                                        parts.get(2)))
+                        .collect(Collectors.joining(", "));
+                String text = "SELECT n, " + calls
+                        + " FROM (SELECT n, nullif(n * n % 13, 4) AS value FROM generate_series(1, 20) n) t";
+                StatementOutcome expected = StatementOutcome.execute(databases.getPostgres(), text, false);
+                assertThat(StatementOutcome.execute(databases.getTidemark(), text, false))
+                        .as("%s%nexpected %s", text, expected)
+                        .matches(expected::agreesWith);
+            }
+        }
     }
 
     @Test

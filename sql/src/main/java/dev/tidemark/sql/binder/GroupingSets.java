@@ -1,0 +1,75 @@
+package dev.tidemark.sql.binder;
+
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Expands GROUPING SETS, ROLLUP and CUBE into the lists of keys that they group by. */
+final class GroupingSets {
+    /** Each set reads the input again. */
+    private static final int MAX_SET_COUNT = 256;
+
+    private final Function<ExpressionNode, Expression> keyBinder;
+
+    GroupingSets(Function<ExpressionNode, Expression> keyBinder) {
+        this.keyBinder = keyBinder;
+    }
+
+    /** Returns the sets of a GROUP BY clause with {@code items}. A plain one has a single set. */
+    List<List<Expression>> expandClause(List<ExpressionNode> items) {
+        return multiplySets(items.stream().map(this::expandItem).toList());
+    }
+
+    private List<List<Expression>> expandItem(ExpressionNode item) {
+        if (!(item instanceof ExpressionNode.Call call) || call.name().schema() != null) {
+            return List.of(bindKeys(item));
+        }
+        List<ExpressionNode> elements = call.arguments();
+        return switch (call.name().name()) {
+            case ExpressionNode.Call.GROUPING_SETS ->
+                checkCount(elements.stream()
+                        .flatMap(element -> expandItem(element).stream())
+                        .toList());
+            case "rollup" -> {
+                List<List<Expression>> sets = new ArrayList<>(List.of(List.of()));
+                elements.forEach(
+                        element -> checkCount(sets).addFirst(Relations.concat(sets.getFirst(), bindKeys(element))));
+                yield sets;
+            }
+            case "cube" ->
+                multiplySets(elements.stream()
+                        .map(element -> List.of(bindKeys(element), List.<Expression>of()))
+                        .toList());
+            default -> List.of(bindKeys(item));
+        };
+    }
+
+    private List<Expression> bindKeys(ExpressionNode element) {
+        return (element instanceof ExpressionNode.RowConstructor row ? row.elements() : List.of(element))
+                .stream().map(keyBinder).toList();
+    }
+
+    private static List<List<Expression>> multiplySets(List<List<List<Expression>>> factors) {
+        List<List<Expression>> product = List.of(List.of());
+        for (List<List<Expression>> factor : factors) {
+            product = checkCount(product.stream()
+                    .flatMap(left -> factor.stream().map(right -> Relations.<Expression>concat(left, right)))
+                    .toList());
+        }
+        return product;
+    }
+
+    private static List<List<Expression>> checkCount(List<List<Expression>> sets) {
+        if (sets.size() > MAX_SET_COUNT) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum " + MAX_SET_COUNT + ")");
+        }
+        sets.forEach(set -> SelectList.checkColumnCount(set.size()));
+        return sets;
+    }
+}
