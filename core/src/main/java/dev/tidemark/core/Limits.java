@@ -29,6 +29,12 @@ public final class Limits {
     /** Most tables and views, including the hidden tables of unique constraints and materialized views. */
     public static final int MAX_RELATION_COUNT = 10_000;
 
+    /** The catalog is copied to every node with each change. */
+    public static final int MAX_PUBLICATION_COUNT = 256;
+
+    /** Each confirmation logs the history holds of all slots. */
+    public static final int MAX_SLOT_COUNT = 32;
+
     /** Most tokens in one statement. */
     public static final int MAX_STATEMENT_TOKENS = 1_000_000;
 

@@ -57,7 +57,11 @@ public enum TypeKind {
     REGPROC("regproc", 24, 1008),
     REGNAMESPACE("regnamespace", 4089, 4090),
     /** {@link Row} of integers, subscripted from 0. */
-    INT2VECTOR("int2vector", 22, 1006);
+    INT2VECTOR("int2vector", 22, 1006),
+    /** {@link Long} that is not negative: a position in the change feed. */
+    PG_LSN("pg_lsn", 3220, 3221),
+    /** {@link Long} that is not negative. */
+    XID8("xid8", 5069, 271);
 
     private final String sqlName;
     private final int oid;
@@ -92,7 +96,7 @@ public enum TypeKind {
             case BOOLEAN, CHAR -> 1;
             case INT2 -> 2;
             case INT4, OID, FLOAT4, DATE, VOID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> 4;
-            case INT8, FLOAT8, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+            case INT8, FLOAT8, TIME, TIMESTAMP, TIMESTAMPTZ, PG_LSN, XID8 -> 8;
             case UUID, INTERVAL -> 16;
             case NAME -> 64;
             case UNKNOWN -> -2;

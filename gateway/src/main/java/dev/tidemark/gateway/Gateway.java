@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.auth.ScramVerifier;
 import dev.tidemark.gateway.auth.UserDirectory;
+import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.monitor.SessionRegistry;
@@ -141,6 +143,7 @@ public final class Gateway implements AutoCloseable {
                         systemRelations,
                         new GatewayMetrics(meters),
                         users,
+                        new SlotClient(coordinator, LeaderCaller.of(leader)),
                         options.tlsContext()),
                 eventLoops,
                 meters);

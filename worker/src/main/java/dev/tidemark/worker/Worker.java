@@ -130,6 +130,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
         transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);
+        transport.register(WorkerProtocol.READ_CHANGES, worker.reads::readChanges);
         worker.registerGauges(meters);
         worker.maintenance.scheduleWithFixedDelay(
                 worker::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -6,6 +6,8 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.SessionIds;
+import dev.tidemark.commit.slot.FeedState;
+import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code fencedSessionIds} has evicted
  * @param dataVersion the last {@link ControlRecord.DataUpgraded}. Later upgrades raise {@link Catalog#clusterVersion} instead.
  * @param advisoryLocks by session id, the last record of each session that holds any
+ * @param feed null while there is no slot
  */
 public record ClusterState(
         long lastTimestamp,
@@ -56,7 +59,8 @@ public record ClusterState(
         int dataVersion,
         long outcomeGapTimestamp,
         long acceptedGapTimestamp,
-        @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks) {
+        @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks,
+        @Since(ClusterVersion.V0_5) @Nullable FeedState feed) {
     public ClusterState {
         advisoryLocks = Objects.requireNonNullElse(advisoryLocks, Map.of());
     }
@@ -78,7 +82,8 @@ public record ClusterState(
             0,
             0,
             0,
-            Map.of());
+            Map.of(),
+            null);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
@@ -136,6 +141,10 @@ public record ClusterState(
         CODEC.write(writer, this);
     }
 
+    public FeedState getFeed() {
+        return Objects.requireNonNullElse(feed, FeedState.EMPTY);
+    }
+
     public OutcomeHorizon getOutcomeHorizon() {
         return new OutcomeHorizon(
                 purgeTimestamp,
@@ -159,19 +168,18 @@ public record ClusterState(
 
     /** As {@link #applyEntry}, with the decoded control bytes. */
     public ClusterState applyRecords(long timestamp, List<ControlRecord> records) {
-        Builder next = new Builder();
+        Builder next = new Builder(timestamp);
         records.forEach(next::apply);
-        return next.build(timestamp);
+        return next.build();
     }
 
     public ClusterState apply(ControlRecord record) {
-        Builder next = new Builder();
-        next.apply(record);
-        return next.build(lastTimestamp);
+        return applyRecords(lastTimestamp, List.of(record));
     }
 
     /** Starts as a copy of the enclosing state. It replaces collections and never modifies them. */
     private final class Builder {
+        private final long timestamp;
         private Catalog catalog = catalog();
         private Topology topology = topology();
         private long since = since();
@@ -188,12 +196,20 @@ public record ClusterState(
         private long outcomeGapTimestamp = outcomeGapTimestamp();
         private long acceptedGapTimestamp = acceptedGapTimestamp();
         private Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks = advisoryLocks();
+        private FeedState feed = getFeed();
+
+        Builder(long timestamp) {
+            this.timestamp = timestamp;
+        }
 
         void apply(ControlRecord record) {
             switch (record) {
-                case ControlRecord.CatalogChanged(Catalog newCatalog) ->
+                case ControlRecord.CatalogChanged(Catalog newCatalog) -> {
                     catalog = newCatalog.withClusterVersion(
                             Math.max(catalog.clusterVersion(), newCatalog.clusterVersion()));
+                    feed = feed.applyCatalog(catalog, timestamp);
+                }
+                case ControlRecord.SlotChanged(SlotChange change) -> feed = feed.applyChange(change, catalog);
                 case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;
                 case ControlRecord.RetentionAdvanced retention -> {
                     since = Math.max(since, retention.since());
@@ -201,14 +217,14 @@ public record ClusterState(
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
                 }
-                case ControlRecord.BackupRestored(long timestamp, long gapTimestamp) -> {
+                case ControlRecord.BackupRestored(long restoredTimestamp, long gapTimestamp) -> {
                     outcomeGapTimestamp = Math.max(outcomeGapTimestamp, gapTimestamp);
-                    restoreTimestamp = Math.max(restoreTimestamp, timestamp);
+                    restoreTimestamp = Math.max(restoreTimestamp, restoredTimestamp);
                     // Restored outcomes leave no marker in the tail.
-                    maxEarlyIdTime = Math.max(maxEarlyIdTime, timestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
+                    maxEarlyIdTime = Math.max(maxEarlyIdTime, restoredTimestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS);
                 }
-                case ControlRecord.PermanentIdsAccepted(long timestamp) ->
-                    acceptedGapTimestamp = Math.max(acceptedGapTimestamp, timestamp);
+                case ControlRecord.PermanentIdsAccepted(long acceptedTimestamp) ->
+                    acceptedGapTimestamp = Math.max(acceptedGapTimestamp, acceptedTimestamp);
                 case ControlRecord.EarlyOutcomesAllowed(long maxIdTime) ->
                     maxEarlyIdTime = Math.max(maxEarlyIdTime, maxIdTime);
                 case ControlRecord.DataUpgraded(int version) -> dataVersion = Math.max(dataVersion, version);
@@ -226,7 +242,7 @@ public record ClusterState(
                 case ControlRecord.AdvisoryLocksChanged changed ->
                     advisoryLocks = copyWith(
                             advisoryLocks, changed.sessionId(), changed.locks().isEmpty() ? null : changed);
-                case ControlRecord.RowsLocked _, ControlRecord.RangeStaged _ -> {}
+                case ControlRecord.RowsLocked _, ControlRecord.RangeStaged _, ControlRecord.HistoryHeld _ -> {}
             }
         }
 
@@ -245,10 +261,12 @@ public record ClusterState(
             advisoryLocks = copyWith(advisoryLocks, sessionId, null);
         }
 
-        ClusterState build(long timestamp) {
+        ClusterState build() {
             // A change of the catalog is the last transaction of its entry.
-            Catalog recorded =
-                    catalog == catalog() ? catalog : RetiredNames.recordChange(catalog(), catalog, timestamp, since);
+            Catalog recorded = catalog == catalog()
+                    ? catalog
+                    : RetiredNames.recordChange(
+                            catalog(), catalog, timestamp, Math.min(since, feed.getOldestTimestamp()));
             return new ClusterState(
                     timestamp,
                     recorded,
@@ -266,7 +284,8 @@ public record ClusterState(
                     dataVersion,
                     outcomeGapTimestamp,
                     acceptedGapTimestamp,
-                    advisoryLocks);
+                    advisoryLocks,
+                    feed.slots().isEmpty() ? null : feed);
         }
     }
 

@@ -10,6 +10,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.slot.SlotProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -54,6 +55,7 @@ public final class ClusterController {
     private final CapacityFilter capacities;
     private final PausedGateways pausedGateways;
     private final StallDetector stalls;
+    private final SlotController slots;
     private final AssignmentVersions assignments = new AssignmentVersions();
     private final Map<Integer, Receipt> receipts = new HashMap<>();
 
@@ -91,6 +93,7 @@ public final class ClusterController {
         this.capacities = new CapacityFilter(options.replicationFactor());
         this.pausedGateways = new PausedGateways(log);
         this.stalls = new StallDetector(options.workerDownTimeout());
+        this.slots = new SlotController(log, this::readMillis);
     }
 
     /** Serves {@link ControlProtocol} and ticks, all on the single thread of {@code executor}. */
@@ -112,6 +115,10 @@ public final class ClusterController {
         transport.register(
                 ControlProtocol.REPORT_ARCHIVER,
                 report -> CompletableFuture.supplyAsync(() -> acceptArchiverReport(report), executor));
+        transport.register(SlotProtocol.GET_SLOTS, _ -> CompletableFuture.supplyAsync(this::reportSlots, executor));
+        transport.register(
+                SlotProtocol.USE_SLOT,
+                request -> CompletableFuture.completedFuture(request).thenComposeAsync(this::useSlot, executor));
         executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -204,6 +211,14 @@ public final class ClusterController {
         return topologyChange;
     }
 
+    SlotProtocol.SlotReport reportSlots() {
+        return slots.createReport(getStateAsLeader(), disks);
+    }
+
+    CompletableFuture<Empty> useSlot(SlotProtocol.SlotRequest request) {
+        return slots.useSlot(getStateAsLeader(), request);
+    }
+
     Empty renewLease(GatewayStatus status) {
         getStateAsLeader();
         holdMillisByTimestamp.put(status.oldestReadTimestamp(), readMillis());
@@ -236,6 +251,7 @@ public final class ClusterController {
         maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
         disks = new DiskPolicy(state.topology(), health.collectLiveDiskReports());
         updateDiskLimits(state.lastTimestamp(), health);
+        slots.checkSlots(state, disks);
         if (mayChangeTopology) {
             advanceTopology(state.topology(), registered, health, required);
         }

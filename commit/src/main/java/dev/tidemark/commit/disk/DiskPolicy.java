@@ -107,6 +107,22 @@ public final class DiskPolicy {
                 .reduce(0, Math::max);
     }
 
+    /** Returns the most history that any worker keeps only because of the slot. */
+    public long getHeldBytes(String slotName) {
+        return usagesByNodeId.values().stream()
+                .mapToLong(usage -> usage.heldBytesBySlot().getOrDefault(slotName, 0L))
+                .reduce(0, Math::max);
+    }
+
+    /** Returns how much history a worker has room for. */
+    public long getHistoryQuota() {
+        return partitionHosts.stream()
+                .flatMap(hosts ->
+                        hosts.findLimiting(nodeId -> getWorkerVolume(nodeId).getHistoryQuota()).stream())
+                .mapToLong(nodeId -> getWorkerVolume(nodeId).getHistoryQuota())
+                .reduce(DiskLimits.UNLIMITED_BYTES, Math::min);
+    }
+
     /** Returns whether the worker could host {@code partitionCount} partitions and still have room. One that has not reported could. */
     public boolean hasCapacity(int nodeId, double partitionCount) {
         return !(workerVolumesByNodeId.get(nodeId) instanceof SharedVolume volume)

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.disk;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,6 +14,7 @@ import java.util.Set;
  * @param mergeBytes the largest keyspace of one partition
  * @param tableBytes the largest table with its indexes and aggregates, in all partitions
  * @param exhaustedPartitions those whose replica is closed or cannot be copied, for lack of space
+ * @param heldBytesBySlot the part of {@code history} before {@code since} that each slot holds
  */
 public record WorkerUsage(
         long timestamp,
@@ -23,4 +25,5 @@ public record WorkerUsage(
         long mergeBytes,
         long tableBytes,
         HistoryUsage history,
-        Set<Integer> exhaustedPartitions) {}
+        Set<Integer> exhaustedPartitions,
+        Map<String, Long> heldBytesBySlot) {}

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.format;
 
+import dev.tidemark.commit.slot.HistoryHolds;
+import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
@@ -124,4 +126,11 @@ public sealed interface ControlRecord {
     /** Refuses all later transactions of the session, and revokes its advisory locks. */
     @Tag(0xE6CFEA56)
     record SessionFenced(String sessionId) implements ControlRecord {}
+
+    @Tag(60)
+    record SlotChanged(SlotChange change) implements ControlRecord {}
+
+    /** Replaces the history that workers keep for slots. It follows each record that changes that, in the same entry. */
+    @Tag(61)
+    record HistoryHeld(HistoryHolds holds) implements ControlRecord {}
 }

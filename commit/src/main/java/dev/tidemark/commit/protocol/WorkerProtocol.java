@@ -4,13 +4,16 @@ import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a worker serves. They are stateless, so any replica of a partition can take over at any time. */
@@ -32,6 +35,10 @@ public final class WorkerProtocol {
     /** Answers with one page of a {@link RangeCount}. */
     public static final Endpoint<CountRange, ReadResponse> COUNT_RANGE =
             Endpoint.of("worker.count-range", Lane.BULK, CountRange.class, ReadResponse.class);
+
+    /** Answers with one {@link ChangePage}. */
+    public static final Endpoint<ReadChanges, ReadResponse> READ_CHANGES =
+            Endpoint.of("worker.read-changes", Lane.BULK, ReadChanges.class, ReadResponse.class);
 
     private WorkerProtocol() {}
 
@@ -113,6 +120,23 @@ public final class WorkerProtocol {
 
     /** Counts the rows of one partition that a deletion of {@code range} would select at {@code timestamp}. */
     public record CountRange(int tableId, RowRange range, long timestamp, PartitionCursor cursor) {}
+
+    /**
+     * Reads the changes of one partition in {@code (afterTimestamp, timestamp]}, ordered by timestamp, table id and primary key.
+     *
+     * @param tableIds users' tables, which may have been dropped since
+     * @param addedKeys by table id, the columns whose update is returned as a deletion and an insertion
+     * @param operation the only kind of change to return, or null for all
+     * @param maxPageBytes 0 to count the changes without returning them
+     */
+    public record ReadChanges(
+            List<Integer> tableIds,
+            Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys,
+            Publication.@Nullable Operation operation,
+            long afterTimestamp,
+            long timestamp,
+            int maxPageBytes,
+            PartitionCursor cursor) {}
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

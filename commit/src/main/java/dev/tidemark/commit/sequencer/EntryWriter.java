@@ -12,6 +12,7 @@ import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.slot.FeedState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -79,8 +80,12 @@ final class EntryWriter {
             invalidateAlteredTables(catalog);
             tail.assignTables(catalog, getLastTimestamp());
         }
-        state = state.apply(record);
+        FeedState feed = state.getFeed();
+        state = state.applyRecords(getLastTimestamp(), List.of(record));
         builder.addControl(record);
+        if (!state.getFeed().equals(feed)) {
+            builder.addControl(new ControlRecord.HistoryHeld(state.getFeed().computeHolds()));
+        }
         // These records take effect at the last timestamp of their entry.
         mustEndEntry |=
                 record instanceof ControlRecord.CatalogChanged || record instanceof ControlRecord.StageCommitted;

@@ -17,6 +17,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.SequencerResponse.Done;
+import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -520,6 +521,11 @@ public final class Sequencer {
     }
 
     private SequencerResponse appendProposal(ControlRecord record) {
+        if (record instanceof ControlRecord.SlotChanged(SlotChange change)) {
+            long timestamp = entryWriter.takeTimestamp();
+            entryWriter.appendControl(new ControlRecord.SlotChanged(change.withTimestamp(timestamp)));
+            return new Done(timestamp, 0);
+        }
         if (record instanceof ControlRecord.StageDropped(long droppedStageId)) {
             scheduler.removeStage(droppedStageId);
         }

@@ -35,7 +35,8 @@ class SessionFenceTest {
                 0,
                 0,
                 0,
-                Map.of());
+                Map.of(),
+                null);
         assertThat(full.isSessionFenced(SessionIds.createId("other", 100))).isFalse();
 
         ClusterState state = ClusterState.decode(

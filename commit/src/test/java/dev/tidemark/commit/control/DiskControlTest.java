@@ -139,7 +139,7 @@ class DiskControlTest {
 
         Set<Integer> partitions = Set.copyOf(cluster.getState().topology().listPartitions(3));
         full.disks = TestDisks.createReport(
-                "full", DISK_BYTES, 0, new WorkerUsage(0, 0, 0, 0, 0, 0, 0, HistoryUsage.EMPTY, partitions));
+                "full", DISK_BYTES, 0, new WorkerUsage(0, 0, 0, 0, 0, 0, 0, HistoryUsage.EMPTY, partitions, Map.of()));
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.truncationTimestamp).isGreaterThan(full.durableTimestamp);

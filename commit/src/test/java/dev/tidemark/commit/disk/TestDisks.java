@@ -38,7 +38,8 @@ public final class TestDisks {
                 storedBytes / Math.max(1, replicaCount),
                 storedBytes,
                 history,
-                Set.of());
+                Set.of(),
+                Map.of());
     }
 
     public static DiskReport createReport(String volumeId, long totalBytes, long freeBytes, WorkerUsage usage) {

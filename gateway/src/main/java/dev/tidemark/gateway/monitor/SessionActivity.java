@@ -8,6 +8,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.slot.SlotProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
@@ -166,6 +167,14 @@ public final class SessionActivity {
 
     public int getProcessId() {
         return processId;
+    }
+
+    public SlotProtocol.SlotOwner getSlotOwner() {
+        return new SlotProtocol.SlotOwner(sessionId, processId);
+    }
+
+    public long getReceivedBytes() {
+        return connection.getReceivedBytes();
     }
 
     public int getSecretKey() {

@@ -7,7 +7,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.auth.UserDirectory;
+import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -76,6 +78,8 @@ public final class SystemRelations {
         new OutcomeRelations(coordinator).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
         new ClusterRelations(coordinator, leader, users).defineRelations(relations);
+        new SlotRelations(coordinator, new SlotClient(coordinator, LeaderCaller.of(leader)), users)
+                .defineRelations(relations);
         for (CatalogTable table : PgCatalog.createTables(
                 Suppliers.memoize(() -> new SystemCatalog(relations.getObjects()).describeRelations()))) {
             relations.defineRelation(

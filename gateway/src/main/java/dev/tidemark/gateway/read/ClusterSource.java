@@ -332,6 +332,20 @@ public final class ClusterSource implements DataSource {
         return counts;
     }
 
+    /** Starts to read the pages of one partition that {@code requests} describes. The next page is always requested ahead. */
+    public ChangePageCursor readChangePages(
+            int partition, Function<PartitionCursor, WorkerProtocol.ReadChanges> requests) {
+        return new ChangePageCursor(new WorkerCall(
+                context,
+                List.of(partition),
+                true,
+                (worker, cursors, _) -> transport.call(
+                        worker,
+                        WorkerProtocol.READ_CHANGES,
+                        requests.apply(cursors.getFirst()),
+                        WorkerProtocol.READ_TIMEOUT_MILLIS)));
+    }
+
     /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */
     public <Q> @Nullable Update checkStage(
             Endpoint<Q, WorkerProtocol.ReadResponse> endpoint, Set<Integer> partitions, IntFunction<Q> requests) {

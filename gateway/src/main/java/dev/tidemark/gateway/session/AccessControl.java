@@ -7,6 +7,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.pipeline.SessionCatalog;
@@ -19,6 +20,8 @@ import dev.tidemark.sql.catalog.UserDefinition.Role;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.DataStatement;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks statements against the role of the session's user: when they start, and again with each catalog that they run with.
@@ -28,7 +31,7 @@ import java.util.List;
 final class AccessControl {
     private final GatewayServices services;
     private final SessionActivity activity;
-    private Role role = Role.READ_ONLY;
+    private @Nullable UserDefinition user;
     private long catalogVersion;
 
     AccessControl(GatewayServices services, SessionActivity activity) {
@@ -52,14 +55,24 @@ final class AccessControl {
     private Role getRole(Catalog catalog) {
         if (catalog.version() > catalogVersion) {
             Login login = activity.getLogin();
-            UserDefinition user = services.users().findUser(catalog, login);
-            if (user == null) {
+            UserDefinition current = services.users().findUser(catalog, login);
+            if (current == null) {
                 throw new ConnectionClosedException(login.createDroppedError());
             }
-            role = user.role();
+            user = current;
             catalogVersion = catalog.version();
         }
-        return role;
+        return Objects.requireNonNull(user).role();
+    }
+
+    UserDefinition getUser() {
+        getRole();
+        return Objects.requireNonNull(user);
+    }
+
+    UserDefinition refreshUser() {
+        refreshRole();
+        return getUser();
     }
 
     void checkStatement(CompiledStatement statement, boolean readOnlyTransaction) {
@@ -102,11 +115,14 @@ final class AccessControl {
      * Returns {@code subscription} without the rows that were written after DROP USER. The gateway's catalog is at least as
      * recent as each batch.
      */
-    UpdateCursor guardSubscription(UpdateCursor subscription) {
+    UpdateCursor guardSubscription(UpdateCursor subscription, boolean usesSlot) {
         return Cursors.create(
                 () -> {
                     List<Update> batch = subscription.next();
-                    getRole();
+                    UserDefinition current = getUser();
+                    if (usesSlot) {
+                        SlotClient.checkPrivilege(current);
+                    }
                     return batch;
                 },
                 subscription::close);

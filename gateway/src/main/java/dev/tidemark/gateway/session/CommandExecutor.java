@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.feed.SnapshotNames;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
@@ -69,6 +70,8 @@ final class CommandExecutor {
             case SessionCommand.SetTransaction set -> applyModes(set.modes(), set.sessionDefault());
             case SessionCommand.SetSetting set ->
                 settings.setValue(set.name(), set.value(), set.local(), machine.getPosition());
+            case SessionCommand.ImportSnapshot(String name) ->
+                settings.importSnapshot(SnapshotNames.parseName(name), machine.getPosition());
             case SessionCommand.ResetAll _ -> settings.resetAll(machine.getPosition());
             case SessionCommand.Prepare prepare ->
                 store.addStatement(

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.monitor.SessionRegistry;
@@ -21,4 +22,5 @@ public record GatewayServices(
         SystemRelations systemRelations,
         GatewayMetrics metrics,
         UserDirectory users,
+        SlotClient slots,
         @Nullable SslContext tlsContext) {}

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.auth.ScramExchange;
 import dev.tidemark.gateway.auth.ScramVerifier;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
@@ -84,6 +85,9 @@ final class Handshake {
         }
         SessionSettings settings =
                 new SessionSettings(collectDefaults(catalog, user, parameters), isPgBouncer(parameters));
+        if (settings.getValues().getValue(Setting.REPLICATION).equals("on")) {
+            SlotClient.checkPrivilege(user);
+        }
         services.registry().admitSession(activity, new Login(userName, user.id(), catalog.version()));
         checkCredentialsUnchanged(activity.getLogin(), user);
         reader.endLogin();

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.admission.WorkAccount;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionRegistry;
@@ -13,7 +14,9 @@ import dev.tidemark.gateway.pipeline.SessionCatalog;
 import dev.tidemark.gateway.pipeline.SessionLocks;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
+import dev.tidemark.gateway.replication.ReplicationCommands;
 import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.SettingValues;
 import dev.tidemark.gateway.statement.CommittedResults;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
@@ -44,6 +47,7 @@ final class Session implements AutoCloseable {
     private final TransactionMachine machine;
     private final StatementStore store;
     private final QueryProtocol queries;
+    private final @Nullable ReplicationCommands replication;
     private final Runnable interruptCheck = this::checkInterrupts;
     private boolean inPipeline;
     /** Whether the session reads a message while no statement timer runs. */
@@ -87,6 +91,9 @@ final class Session implements AutoCloseable {
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
+        this.replication = settings.getValues().getValue(Setting.REPLICATION).equals("on")
+                ? new ReplicationCommands(services.slots(), resources, machine, reader, this::checkReplicationAllowed)
+                : null;
         memory.setCancellation(this::prepareMemoryWait);
     }
 
@@ -192,7 +199,9 @@ final class Session implements AutoCloseable {
             case FrontendMessage.Execute execute -> queries.handleExecute(execute);
             case FrontendMessage.Close close -> queries.handleClose(close);
             case FrontendMessage.Query(String text) -> {
-                queries.handleQuery(text);
+                if (replication == null || !replication.tryExecuteCommand(text)) {
+                    queries.handleQuery(text);
+                }
                 endPipeline();
             }
             case Signal.SYNC -> endPipeline();
@@ -283,6 +292,14 @@ final class Session implements AutoCloseable {
         if (!inPipeline
                 && !machine.isInTransactionBlock()
                 && services.registry().isDraining()) {
+            throw new ConnectionClosedException(SessionRegistry.SHUTDOWN);
+        }
+    }
+
+    /** A stream never ends by itself, and its consumer can continue on another gateway. */
+    private void checkReplicationAllowed() {
+        SlotClient.checkPrivilege(access.getUser());
+        if (services.registry().isDraining()) {
             throw new ConnectionClosedException(SessionRegistry.SHUTDOWN);
         }
     }

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.feed.SlotClient;
 import dev.tidemark.gateway.pipeline.BoundSnapshot;
 import dev.tidemark.gateway.pipeline.DdlStatement;
 import dev.tidemark.gateway.pipeline.ResultReceiver;
@@ -147,7 +148,7 @@ final class StatementExecutor {
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         settings.getRequestScope().beginStatement(classifyStatement(compiled));
-        access.checkStatement(compiled, settings.getValues().readOnly());
+        access.checkStatement(compiled, isReadOnly());
         ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
@@ -295,7 +296,7 @@ final class StatementExecutor {
             Position position,
             ResultReceiver receiver) {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
-        Long asOfTimestamp = evaluateTimestamp(asOf, context);
+        Long asOfTimestamp = asOf == null ? settings.findImportedSnapshot() : evaluateTimestamp(asOf, context);
         if (asOfTimestamp == null && portal.getSnapshot() instanceof BoundSnapshot snapshot) {
             machine.submitBoundQuery(snapshot, createStatement(portal, 0, context, null), receiver);
             return;
@@ -379,6 +380,16 @@ final class StatementExecutor {
             CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
         machine.flushResults();
         machine.throwDeferredError(true);
+        Long startTimestamp = evaluateTimestamp(subscribe.asOf(), context);
+        if (subscribe.slotName() != null) {
+            SlotClient.checkPrivilege(access.refreshUser());
+            startTimestamp = services.slots()
+                    .findSubscriptionStart(
+                            subscribe.slotName(),
+                            Subscription.collectTableIds(subscribe.plan()),
+                            startTimestamp,
+                            resources.activity().getCancellation());
+        }
         Subscription.Request request = new Subscription.Request(
                 subscribe.plan(),
                 subscribe.catalog(),
@@ -390,16 +401,19 @@ final class StatementExecutor {
                 context,
                 subscribe.snapshot(),
                 subscribe.progress(),
-                evaluateTimestamp(subscribe.asOf(), context),
-                evaluateTimestamp(subscribe.upTo(), context));
+                startTimestamp,
+                evaluateTimestamp(subscribe.upTo(), context),
+                subscribe.slotName() != null);
         Runnable releasePermit = resources
                 .activity()
                 .runQuery(() -> resources
                         .work()
                         .acquireStreamingPermit(resources.admission().streams()));
         try {
-            UpdateCursor rows = access.guardSubscription(Subscription.open(
-                    resources.coordinator(), resources.activity().getCancellation(), request));
+            UpdateCursor rows = access.guardSubscription(
+                    Subscription.open(
+                            resources.coordinator(), resources.activity().getCancellation(), request),
+                    request.usesSlot());
             return new StatementResult(0, Cursors.withCloseAction(rows, releasePermit));
         } catch (RuntimeException | StackOverflowError e) {
             releasePermit.run();
@@ -480,7 +494,7 @@ final class StatementExecutor {
         List<LockPlan> locks = portal.getPlan().planned().locks();
         boolean takesLocks = !locks.isEmpty();
         if (takesLocks) {
-            access.checkLockingRead(settings.getValues().readOnly());
+            access.checkLockingRead(isReadOnly());
         }
         int partCount = portal.getPlan().executables().size();
         UnaryOperator<Catalog> resolver = preparer.getResolver(portal.getPlan().parsed());
@@ -534,6 +548,10 @@ final class StatementExecutor {
 
     long drawSeed() {
         return seeds.drawSeed();
+    }
+
+    private boolean isReadOnly() {
+        return settings.getValues().readOnly() || settings.findImportedSnapshot() != null;
     }
 
     private ZoneId getZone() {

@@ -28,6 +28,11 @@ public final class SessionSettings {
     private @Nullable SettingValues reported;
     private long commitTimestamp;
     private long readTimestamp;
+    /** The snapshot that the open transaction has read or imported, if any. */
+    private @Nullable Long transactionSnapshot;
+
+    private boolean isSnapshotImported;
+
     private boolean commitTimestampChanged;
     private boolean readTimestampChanged;
 
@@ -72,6 +77,7 @@ public final class SessionSettings {
             return;
         }
         Setting.getParser(key);
+        Setting.checkSessionScope(key);
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
         SettingValues changed = current.withValue(key, canonical);
         if (key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {
@@ -138,11 +144,44 @@ public final class SessionSettings {
     public void commit() {
         committed = session;
         current = session;
+        forgetSnapshot();
     }
 
     public void rollBack() {
         session = committed;
         current = committed;
+        forgetSnapshot();
+    }
+
+    private void forgetSnapshot() {
+        transactionSnapshot = null;
+        isSnapshotImported = false;
+    }
+
+    public @Nullable Long findTransactionSnapshot() {
+        return transactionSnapshot;
+    }
+
+    /** Returns the timestamp at which all queries of the open transaction read, if it has imported one. */
+    public @Nullable Long findImportedSnapshot() {
+        return isSnapshotImported ? transactionSnapshot : null;
+    }
+
+    public void checkMayImportSnapshot(TransactionPosition position) {
+        if (!position.isInBlock()
+                || position.isAccessModeFixed()
+                || position.hasUncommittedWrite()
+                || isSnapshotImported) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "SET TRANSACTION SNAPSHOT must be called in a transaction block, before any query");
+        }
+    }
+
+    public void importSnapshot(long timestamp, TransactionPosition position) {
+        checkMayImportSnapshot(position);
+        transactionSnapshot = timestamp;
+        isSnapshotImported = true;
     }
 
     public Snapshot takeSnapshot() {
@@ -194,6 +233,7 @@ public final class SessionSettings {
     public void setReadTimestamp(long timestamp) {
         readTimestamp = timestamp;
         readTimestampChanged = true;
+        transactionSnapshot = isSnapshotImported ? transactionSnapshot : Long.valueOf(timestamp);
     }
 
     /** Expires a used request id, and passes {@code reporter} the name and value of each ParameterStatus that is due. */

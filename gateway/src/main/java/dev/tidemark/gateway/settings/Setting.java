@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.settings;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.commit.slot.SlotSizeLimit;
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -25,6 +27,8 @@ public enum Setting {
     COMMIT_TIMESTAMP("tidemark.commit_timestamp", "", null),
     READ_TIMESTAMP("tidemark.read_timestamp", "", null),
 
+    /** Whether the connection was opened with {@code replication=database}. */
+    REPLICATION("tidemark.replication", "off", null),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
     TIME_ZONE("TimeZone", "UTC", SettingParsers::parseTimeZone),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingParsers::parseDuration),
@@ -38,6 +42,9 @@ public enum Setting {
             "notice",
             SettingParsers.createChoice(
                     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error")),
+    WAL_SENDER_TIMEOUT("wal_sender_timeout", "1min", SettingParsers::parseDuration),
+    /** The log leader reads the value of ALTER SYSTEM. */
+    MAX_SLOT_WAL_KEEP_SIZE(SlotSizeLimit.SETTING_NAME, SlotSizeLimit.UNLIMITED, SettingParsers::parseSlotSize),
     SESSION_AUTHORIZATION("session_authorization", "", null),
     IS_SUPERUSER("is_superuser", "off", null),
 
@@ -69,6 +76,9 @@ public enum Setting {
     SERVER_ENCODING("server_encoding", "UTF8", null),
     INTEGER_DATETIMES("integer_datetimes", "on", null),
     IN_HOT_STANDBY("in_hot_standby", "off", null),
+    WAL_LEVEL("wal_level", "logical", null),
+    MAX_REPLICATION_SLOTS("max_replication_slots", Integer.toString(Limits.MAX_SLOT_COUNT), null),
+    DATA_DIRECTORY_MODE("data_directory_mode", "0700", null),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null),
     LC_COLLATE("lc_collate", "C", null),
@@ -132,6 +142,15 @@ public enum Setting {
             parseDefault(key, value.get());
         } else if (!SettingNames.isOutsideProductPrefix(key)) {
             getParser(key);
+        }
+    }
+
+    /** Throws if only ALTER SYSTEM can set {@code key}. */
+    public static void checkSessionScope(String key) {
+        if (key.equals(MAX_SLOT_WAL_KEEP_SIZE.key)) {
+            throw new SqlException(
+                    SqlState.CANT_CHANGE_RUNTIME_PARAM,
+                    "parameter \"" + key + "\" can be changed only with ALTER SYSTEM");
         }
     }
 

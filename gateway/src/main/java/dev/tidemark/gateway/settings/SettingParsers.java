@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import dev.tidemark.commit.slot.SlotSizeLimit;
 import dev.tidemark.sql.value.TimeZones;
 import java.util.List;
 import java.util.Locale;
@@ -62,9 +63,10 @@ final class SettingParsers {
         };
     }
 
+    /** The tools of PostgreSQL set an empty path, and then qualify every name. */
     static String parseSearchPath(String text) {
         Preconditions.checkArgument(
-                splitList(text).contains("public"),
+                text.isEmpty() || splitList(text).contains("public"),
                 "All tables are in the schema public, which the path must include.");
         return text;
     }
@@ -76,6 +78,11 @@ final class SettingParsers {
             case "sqlascii" -> "SQL_ASCII";
             default -> throw new IllegalArgumentException("Only UTF8 is available.");
         };
+    }
+
+    static String parseSlotSize(String text) {
+        SlotSizeLimit.parseBytes(text);
+        return text.strip();
     }
 
     static String parseTimeZone(String text) {

@@ -52,6 +52,10 @@ public record SettingValues(
                 SettingParsers.getMillis(getValue(assigned, Setting.IDLE_SESSION_TIMEOUT)));
     }
 
+    public long getSenderTimeoutMillis() {
+        return SettingParsers.getMillis(getValue(assigned, Setting.WAL_SENDER_TIMEOUT));
+    }
+
     public int getEstimateSeed() {
         return Integer.parseInt(getValue(assigned, Setting.ESTIMATE_SEED));
     }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.settings;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.value.ValueFormats;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -39,9 +40,12 @@ public final class StartupOptions {
         }
         parameters.forEach((name, value) -> {
             if (name.equals("replication")) {
-                throw SqlException.createUnsupported("the replication protocol");
-            }
-            if (!CONNECTION_PARAMETERS.contains(name) && !name.startsWith(EXTENSION_PREFIX)) {
+                if (value.equals("database")) {
+                    settings.put(Setting.REPLICATION.getKey(), "on");
+                } else if (ValueFormats.parseBoolean(value)) {
+                    throw SqlException.createUnsupported("physical replication");
+                }
+            } else if (!CONNECTION_PARAMETERS.contains(name) && !name.startsWith(EXTENSION_PREFIX)) {
                 addSetting(settings, name, value);
             }
         });
@@ -50,6 +54,7 @@ public final class StartupOptions {
 
     private static void addSetting(Map<String, String> settings, String name, String value) {
         String key = name.toLowerCase(Locale.ROOT);
+        Setting.checkSessionScope(key);
         settings.put(key, Setting.parseDefault(key, value));
     }
 

@@ -33,11 +33,13 @@ import dev.tidemark.sql.statement.PlannedStatement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -74,6 +76,7 @@ public final class Subscription implements UpdateCursor {
      * @param planner plans the statement under a later catalog
      * @param startTimestamp null for the latest
      * @param endTimestamp the last timestamp to send, or null to continue until cancelled
+     * @param usesSlot whether a slot holds the history of the tables, so that the subscription holds none
      */
     public record Request(
             Plan plan,
@@ -85,7 +88,8 @@ public final class Subscription implements UpdateCursor {
             boolean sendsSnapshot,
             boolean sendsProgress,
             @Nullable Long startTimestamp,
-            @Nullable Long endTimestamp) {}
+            @Nullable Long endTimestamp,
+            boolean usesSlot) {}
 
     private final Coordinator coordinator;
     private final Cancellation cancellation;
@@ -151,7 +155,9 @@ public final class Subscription implements UpdateCursor {
             discardsPending = !request.sendsSnapshot();
             isSnapshotPending = true;
         }
-        hold = coordinator.holdHistory(startTimestamp);
+        hold = request.usesSlot()
+                ? new HistoryHold(new HashSet<>(), startTimestamp)
+                : coordinator.holdHistory(startTimestamp);
     }
 
     public static Subscription open(Coordinator coordinator, Cancellation cancellation, Request request) {
@@ -174,6 +180,16 @@ public final class Subscription implements UpdateCursor {
             limits.memory().close();
             throw e;
         }
+    }
+
+    public static Set<Integer> collectTableIds(Plan plan) {
+        Set<Integer> tableIds = new TreeSet<>();
+        Plans.visitNodes(plan, node -> {
+            if (node instanceof Plan.Scan scan) {
+                tableIds.add(scan.tableId());
+            }
+        });
+        return tableIds;
     }
 
     /** Returns, for each table, the read of the rows that any scan of it accepts. */

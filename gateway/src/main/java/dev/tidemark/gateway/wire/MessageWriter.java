@@ -164,6 +164,10 @@ public final class MessageWriter {
         writeCopyResponse('H', columnCount, binary);
     }
 
+    public void writeCopyBothResponse() {
+        writeCopyResponse('W', 0, false);
+    }
+
     public void writeCopyData(byte[] data) {
         output.endMessage(output.beginMessage('d').writeBytes(data));
     }

@@ -78,7 +78,8 @@ final class PipelineSimulation {
                 users,
                 catalog.settings(),
                 catalog.retiredNames(),
-                catalog.clusterVersion());
+                catalog.clusterVersion(),
+                catalog.publications());
         cluster.call(
                         SequencerProtocol.SUBMIT,
                         new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),

@@ -75,6 +75,7 @@ final class SimulatedConnection {
                 relations,
                 new GatewayMetrics(meters),
                 USERS,
+                null,
                 null);
         session = new SimulatedSession(services, this::receiveOutput, platform::suspendUntil);
         platform.runInBackground(() -> {

@@ -115,6 +115,7 @@ final class Restoration {
 
     private Catalog createRestoredCatalog(Catalog saved, Catalog current) {
         return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
+                .withPublications(saved.getPublications())
                 .withNextVersion()
                 .withUsersAndSettings(
                         RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),

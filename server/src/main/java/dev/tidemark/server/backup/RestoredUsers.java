@@ -47,7 +47,9 @@ final class RestoredUsers {
         if (current.name().equals(INITIAL_USER_NAME) && current.id() == 0) {
             boolean hasOwnPassword = current.passwordAssigned()
                     || (current.passwordVerifier() != null && saved.initialPasswordConfirmed());
-            merged = (hasOwnPassword ? current : saved).withRole(Comparators.min(saved.role(), current.role()));
+            merged = (hasOwnPassword ? current : saved)
+                    .withRole(Comparators.min(saved.role(), current.role()))
+                    .withReplication(saved.hasReplication() && current.hasReplication());
         }
         return merged.withSettings(mergeSettings(saved.settings(), current.settings()));
     }

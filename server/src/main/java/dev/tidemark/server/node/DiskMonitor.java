@@ -33,6 +33,7 @@ final class DiskMonitor implements AutoCloseable {
     private final @Nullable Worker worker;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-monitor").daemon().factory());
+    private final SlotMetrics slotMetrics;
     private volatile DiskLimits limits = DiskLimits.UNLIMITED;
     private volatile DiskReport report;
     private boolean hasReserveFailed;
@@ -42,9 +43,11 @@ final class DiskMonitor implements AutoCloseable {
         this.log = log;
         this.worker = worker;
         report = measureDisks();
+        slotMetrics = new SlotMetrics(registry);
         registerGauges(registry);
         if (log != null || worker != null) {
             executor.scheduleWithFixedDelay(this::refreshReport, 0, Heartbeat.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            executor.scheduleWithFixedDelay(this::updateSlotMetrics, 0, 1, TimeUnit.SECONDS);
         }
     }
 
@@ -132,6 +135,15 @@ final class DiskMonitor implements AutoCloseable {
             workerStatus = new DiskReport.WorkerStatus(disks.measureWorkerVolume(), usage);
         }
         return new DiskReport(log == null ? null : disks.measureLogVolume(), workerStatus);
+    }
+
+    private void updateSlotMetrics() {
+        if (log != null) {
+            slotMetrics.recordState(log.getState());
+        }
+        if (worker != null) {
+            slotMetrics.recordUsage(getUsage());
+        }
     }
 
     private void registerGauges(MeterRegistry registry) {

@@ -37,6 +37,8 @@ ROWS: 'rows'; SAVEPOINT: 'savepoint'; SCROLL: 'scroll'; SECOND: 'second'; SELECT
 SESSION: 'session'; SESSION_USER: 'session_user'; SET: 'set'; SHARE: 'share'; SHOW: 'show'; SIMILAR: 'similar';
 SKIP_: 'skip'; SOME: 'some'; START: 'start'; STDIN: 'stdin'; STDOUT: 'stdout'; SUBSCRIBE: 'subscribe';
 SUBSTRING: 'substring'; SUPERUSER: 'superuser'; SYMMETRIC: 'symmetric'; SYSTEM: 'system'; TABLE: 'table';
+NOREPLICATION: 'noreplication'; PUBLICATION: 'publication'; REPLICA: 'replica'; REPLICATION: 'replication';
+SNAPSHOT: 'snapshot'; TABLES: 'tables';
 TABLESAMPLE: 'tablesample'; THEN: 'then'; TIME: 'time'; TIMESTAMP: 'timestamp'; TO: 'to'; TRAILING: 'trailing';
 TRANSACTION: 'transaction'; TRIM: 'trim'; TRUE: 'true'; TRUNCATE: 'truncate'; TYPE: 'type'; UNCOMMITTED: 'uncommitted';
 UNION: 'union'; UNIQUE: 'unique'; UNKNOWN: 'unknown'; UNLISTEN: 'unlisten'; UNLOGGED: 'unlogged'; UP: 'up';

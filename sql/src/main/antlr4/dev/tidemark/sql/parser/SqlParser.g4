@@ -63,7 +63,16 @@ definition
     | ALTER (USER | ROLE) identifier (SET settingAssignment | RESET qualifiedName | WITH? userOption+)  # alterUser
     | DROP (USER | ROLE) ifExists? identifier                                         # dropUser
     | ALTER SYSTEM (SET settingAssignment | RESET qualifiedName)                      # alterSystem
+    | publicationStatement                                                            # publicationDefinition
     ;
+
+publicationStatement
+    : CREATE PUBLICATION identifier (FOR (ALL TABLES | publishedTables))? withOptions?
+    | ALTER PUBLICATION identifier ((ADD | SET | DROP) publishedTables withOptions? | SET '(' option (',' option)* ')')
+    | DROP PUBLICATION ifExists? identifier (',' identifier)* (CASCADE | RESTRICT)?
+    ;
+publishedTables: TABLE publishedTable (',' TABLE? publishedTable)*;
+publishedTable: ONLY? qualifiedName nameList? where?;
 
 indexItem: expression operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST))?;
 tableElement: tableConstraint | columnDefinition;
@@ -99,9 +108,11 @@ alteration
     | ALTER COLUMN? identifier SET CACHE signedInteger                                # setCache
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT)                # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL                                  # setNotNull
+    | REPLICA IDENTITY (DEFAULT | FULL | NOTHING | USING INDEX identifier)            # setReplicaIdentity
     | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename
     ;
-userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | LOGIN;
+userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | LOGIN
+    | replication=(REPLICATION | NOREPLICATION);
 ifExists: IF EXISTS;
 ifNotExists: IF NOT EXISTS;
 
@@ -111,6 +122,7 @@ sessionCommand
     | (ROLLBACK | ABORT) (WORK | TRANSACTION)? (AND NO? CHAIN | TO SAVEPOINT? identifier)?  # rollback
     | SAVEPOINT identifier                                                            # savepoint
     | RELEASE SAVEPOINT? identifier                                                   # release
+    | SET TRANSACTION SNAPSHOT STRING                                                 # setSnapshot
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
     | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
     | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW) qualifiedName IS (STRING | NULL)  # comment
@@ -262,5 +274,6 @@ unreservedKeyword
     | VALUE | VARYING | VIEW | WITHOUT | WORK | WRITE | YEAR | ZONE
     | ACTION | INITIALLY | MATCH | SIMPLE | VALID | VALIDATE
     | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
+    | NOREPLICATION | PUBLICATION | REPLICA | REPLICATION | SNAPSHOT | TABLES
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL
     ;

@@ -50,6 +50,10 @@ public final class SystemCatalog {
                 .toList();
     }
 
+    public boolean hasTableFunction(QualifiedName name) {
+        return !findObjects(name, SystemObject.TableFunction.class).isEmpty();
+    }
+
     boolean hasRelation(QualifiedName name) {
         return !findObjects(name, SystemObject.Table.class).isEmpty()
                 || !findObjects(name, SystemObject.View.class).isEmpty();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All definitions at one point of the log.
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param settings cluster-wide defaults of session settings
  * @param retiredNames when each name last lost its meaning, within the history retention. It is derived as the log is applied.
  * @param clusterVersion the number of the {@link ClusterVersion}. A change of the catalog raises it, so every plan and commit has one.
+ * @param publications null instead of {@link Publications#NONE}
  */
 public record Catalog(
         long version,
@@ -28,7 +30,8 @@ public record Catalog(
         Map<String, UserDefinition> users,
         Map<String, String> settings,
         Map<RetiredNames.Name, Long> retiredNames,
-        @Since(ClusterVersion.V0_5) int clusterVersion) {
+        @Since(ClusterVersion.V0_5) int clusterVersion,
+        @Since(ClusterVersion.V0_5) @Nullable Publications publications) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -47,6 +50,7 @@ public record Catalog(
     /** A catalog that was stored before names were tracked has no {@code retiredNames}, and one up to 0.2.0 lacks a system table. */
     public Catalog {
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
+        publications = Publications.NONE.equals(publications) ? null : publications;
         if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
             tables = new TreeMap<>(tables);
             tables.put(SystemTables.EXPIRING_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES);
@@ -61,19 +65,21 @@ public record Catalog(
             Map<Integer, ViewDefinition> views,
             Map<String, UserDefinition> users,
             Map<String, String> settings) {
-        this(version, nextId, tables, views, users, settings, Map.of(), 0);
+        this(version, nextId, tables, views, users, settings, Map.of(), 0, null);
     }
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
-        return new Catalog(version, nextId, tables, views, users, settings, names, clusterVersion);
+        return new Catalog(version, nextId, tables, views, users, settings, names, clusterVersion, publications);
     }
 
     public Catalog withNextVersion() {
-        return new Catalog(version + 1, nextId, tables, views, users, settings, retiredNames, clusterVersion);
+        return new Catalog(
+                version + 1, nextId, tables, views, users, settings, retiredNames, clusterVersion, publications);
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, tables, views, users, settings, retiredNames, clusterVersion);
+        return new Catalog(
+                newVersion, nextId, tables, views, users, settings, retiredNames, clusterVersion, publications);
     }
 
     /** Returns this catalog with a version that no other catalog of this process has, so that caches tell their plans apart. */
@@ -87,17 +93,28 @@ public record Catalog(
     }
 
     public Catalog withClusterVersion(int number) {
-        return new Catalog(version, nextId, tables, views, users, settings, retiredNames, number);
+        return new Catalog(version, nextId, tables, views, users, settings, retiredNames, number, publications);
     }
 
     /** Returns this catalog with other relations, whose ids are below {@code newNextId}. */
     public Catalog withDefinitions(
             int newNextId, Map<Integer, TableDefinition> newTables, Map<Integer, ViewDefinition> newViews) {
-        return new Catalog(version, newNextId, newTables, newViews, users, settings, Map.of(), clusterVersion);
+        return new Catalog(
+                version, newNextId, newTables, newViews, users, settings, Map.of(), clusterVersion, publications);
     }
 
     public Catalog withUsersAndSettings(Map<String, UserDefinition> newUsers, Map<String, String> newSettings) {
-        return new Catalog(version, nextId, tables, views, newUsers, newSettings, Map.of(), clusterVersion);
+        return new Catalog(
+                version, nextId, tables, views, newUsers, newSettings, Map.of(), clusterVersion, publications);
+    }
+
+    public Publications getPublications() {
+        return Objects.requireNonNullElse(publications, Publications.NONE);
+    }
+
+    public Catalog withPublications(Publications newPublications) {
+        return new Catalog(
+                version, nextId, tables, views, users, settings, retiredNames, clusterVersion, newPublications);
     }
 
     /** Returns whether every node supports what {@code required} has introduced, and always will. */

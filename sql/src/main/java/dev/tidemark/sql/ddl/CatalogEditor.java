@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -32,6 +33,7 @@ final class CatalogEditor {
     private final Map<String, UserDefinition> users;
     private final Map<String, String> settings;
     private final List<SqlError> notices = new ArrayList<>();
+    private Publications publications;
     private int nextId;
 
     /** A name in the namespace that tables, views and indexes share. {@code ownerId} is the id of the table or view. */
@@ -43,6 +45,7 @@ final class CatalogEditor {
         views = new TreeMap<>(original.views());
         users = new TreeMap<>(original.users());
         settings = new TreeMap<>(original.settings());
+        publications = original.getPublications();
         nextId = original.nextId();
     }
 
@@ -60,7 +63,8 @@ final class CatalogEditor {
                 Collections.unmodifiableMap(new TreeMap<>(users)),
                 Collections.unmodifiableMap(new TreeMap<>(settings)),
                 Map.of(),
-                original.clusterVersion());
+                original.clusterVersion(),
+                publications);
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
@@ -89,6 +93,14 @@ final class CatalogEditor {
 
     Map<String, String> getSettings() {
         return settings;
+    }
+
+    Publications getPublications() {
+        return publications;
+    }
+
+    void setPublications(Publications newPublications) {
+        publications = newPublications;
     }
 
     void putTable(TableDefinition table) {

@@ -109,6 +109,9 @@ public final class DdlPlanner {
             case Definition.AlterTable alter -> planAlterTable(alter);
             case Definition.TruncateAndRestart truncate ->
                 new DdlPlan(List.of((catalog, _) -> truncateAndRestart(catalog, truncate.truncate())), Map.of(), false);
+            case Definition.PublicationChange change ->
+                planStep((editor, context) ->
+                        new PublicationEditor(editor, context.getCatalog()).applyStatement(change));
             case Definition.Administration statement ->
                 new DdlPlan(
                         List.of(createStep(

@@ -124,6 +124,8 @@ final class TableEditor {
             case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
             case Definition.RestartIdentity restart ->
                 restartIdentity(RelationNames.getColumn(table, restart.columnName()), restart.nextValue());
+            case Definition.SetReplicaIdentity set ->
+                catalog.setPublications(catalog.getPublications().withFullIdentity(table.id(), set.isFull()));
             case Definition.SetCache set ->
                 replaceColumn(
                         RelationNames.getColumn(table, set.columnName()),

@@ -56,6 +56,9 @@ final class UserEditor {
     private void applyOptions(
             UserDefinition user, Definition.UserOptions options, UnaryOperator<String> passwordEncoder) {
         UserDefinition changed = user.withRole(Objects.requireNonNullElse(options.role(), user.role()));
+        if (options.replication() != null) {
+            changed = changed.withReplication(options.replication());
+        }
         if (options.setsPassword()) {
             String password = options.password();
             changed = changed.withPassword(
@@ -68,6 +71,11 @@ final class UserEditor {
         if (set.userName() == null) {
             catalog.getSettings().compute(set.name(), (_, _) -> set.value());
             return;
+        }
+        if (set.name().equals("max_slot_wal_keep_size")) {
+            throw new SqlException(
+                    SqlState.CANT_CHANGE_RUNTIME_PARAM,
+                    "parameter \"" + set.name() + "\" can be changed only with ALTER SYSTEM");
         }
         UserDefinition user = getUser(set.userName());
         Map<String, String> settings = new TreeMap<>(user.settings());

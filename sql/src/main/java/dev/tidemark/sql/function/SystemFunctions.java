@@ -4,7 +4,9 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Sleep;
+import dev.tidemark.sql.value.FeedPositions;
 import dev.tidemark.sql.value.TypeNames;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -40,6 +42,10 @@ final class SystemFunctions {
                 (Boolean includesImplicit) ->
                         includesImplicit ? Row.of(ObjectIds.SEARCH_PATH.toArray()) : Row.of("public"));
         registry.defineConstant("pg_is_in_recovery():bool", false);
+        registry.define(
+                "- pg_wal_lsn_diff(pg_lsn,pg_lsn):numeric",
+                (Long left, Long right) -> BigDecimal.valueOf(left - right));
+        registry.define("timestamp_to_lsn(int8):pg_lsn", (Long timestamp) -> FeedPositions.getLastPosition(timestamp));
 
         registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
         SessionFunctions.defineAll(registry);

@@ -37,7 +37,7 @@ public enum TypeCategory {
             case TEXT, VARCHAR, BPCHAR, NAME -> STRING;
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATE_TIME;
             case INTERVAL -> TIME_SPAN;
-            case UUID, BYTEA, JSON, JSONB -> USER;
+            case UUID, BYTEA, JSON, JSONB, PG_LSN, XID8 -> USER;
             case RECORD, VOID -> PSEUDO;
             case INT2VECTOR -> ARRAY;
             case CHAR -> INTERNAL;

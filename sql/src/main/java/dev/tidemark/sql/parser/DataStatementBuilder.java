@@ -1,6 +1,7 @@
 package dev.tidemark.sql.parser;
 
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.parser.SqlParser.AssignmentContext;
 import dev.tidemark.sql.parser.SqlParser.CopyContext;
 import dev.tidemark.sql.parser.SqlParser.DataStatementContext;
@@ -233,7 +234,11 @@ final class DataStatementBuilder {
 
     private DataStatement buildSubscribe(SubscribeContext context) {
         Map<String, List<String>> options = Options.buildOptions(context.option());
-        boolean snapshot = Options.removeBoolean(options, "snapshot", true);
+        List<String> slot = options.remove("slot");
+        if (slot != null && slot.size() != 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "slot requires one name");
+        }
+        boolean snapshot = Options.removeBoolean(options, "snapshot", slot == null);
         boolean progress = Options.removeBoolean(options, "progress", false);
         Options.checkEmpty(options, "SUBSCRIBE");
         return new DataStatement.Subscribe(
@@ -241,7 +246,8 @@ final class DataStatementBuilder {
                 snapshot,
                 progress,
                 expressions.buildOptional(context.asOf),
-                expressions.buildOptional(context.upTo));
+                expressions.buildOptional(context.upTo),
+                slot == null ? null : slot.getFirst());
     }
 
     private QueryNode buildSource(

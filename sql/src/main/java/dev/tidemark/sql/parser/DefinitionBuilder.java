@@ -76,6 +76,9 @@ final class DefinitionBuilder {
             case Definition.Drop drop -> "DROP " + drop.kind().toString().toUpperCase(Locale.ROOT);
             case Definition.AlterTable _ -> "ALTER TABLE";
             case Definition.TruncateAndRestart _ -> "TRUNCATE TABLE";
+            case Definition.CreatePublication _ -> "CREATE PUBLICATION";
+            case Definition.AlterPublication _ -> "ALTER PUBLICATION";
+            case Definition.DropPublications _ -> "DROP PUBLICATION";
             case Definition.CreateUser _ -> "CREATE ROLE";
             case Definition.AlterUser _ -> "ALTER ROLE";
             case Definition.DropUser _ -> "DROP ROLE";
@@ -114,6 +117,8 @@ final class DefinitionBuilder {
                         Tokens.getQualifiedName(alter.qualifiedName()),
                         alter.ifExists() != null,
                         alter.alteration().stream().map(this::buildAlteration).toList());
+            case SqlParser.PublicationDefinitionContext definition ->
+                PublicationBuilder.buildStatement(definition.publicationStatement());
             case CreateUserContext create ->
                 new Definition.CreateUser(Tokens.getName(create.identifier()), buildUserOptions(create.userOption()));
             case AlterUserContext alter ->
@@ -320,6 +325,7 @@ final class DefinitionBuilder {
                         Tokens.getName(set.identifier()), expressions.buildOptional(set.expression()));
             case SetNotNullContext set ->
                 new Definition.SetNotNull(Tokens.getName(set.identifier()), set.SET() != null);
+            case SqlParser.SetReplicaIdentityContext set -> PublicationBuilder.buildReplicaIdentity(set);
             case RenameContext rename ->
                 new Definition.Rename(Tokens.findName(rename.column), Tokens.getName(rename.newName));
             default -> throw Tokens.createSyntaxError("syntax error", context.getStart());
@@ -347,6 +353,7 @@ final class DefinitionBuilder {
     private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options) {
         List<UserDefinition.Role> roles = new ArrayList<>();
         List<@Nullable String> passwords = new ArrayList<>();
+        List<Boolean> replications = new ArrayList<>();
         for (UserOptionContext option : options) {
             if (option.PASSWORD() != null) {
                 passwords.add(
@@ -355,17 +362,20 @@ final class DefinitionBuilder {
                                 : StringLiterals.decodeString(option.STRING().getSymbol()));
             } else if (option.READ() != null) {
                 roles.add(option.ONLY() != null ? UserDefinition.Role.READ_ONLY : UserDefinition.Role.READ_WRITE);
+            } else if (option.replication != null) {
+                replications.add(option.REPLICATION() != null);
             } else if (option.LOGIN() == null) {
                 roles.add(UserDefinition.Role.ADMINISTRATOR);
             }
         }
-        if (roles.size() > 1 || passwords.size() > 1) {
+        if (roles.size() > 1 || passwords.size() > 1 || replications.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
         }
         return new Definition.UserOptions(
                 roles.isEmpty() ? null : roles.getFirst(),
                 !passwords.isEmpty(),
-                passwords.isEmpty() ? null : passwords.getFirst());
+                passwords.isEmpty() ? null : passwords.getFirst(),
+                replications.isEmpty() ? null : replications.getFirst());
     }
 
     private static Definition buildSettingDefault(

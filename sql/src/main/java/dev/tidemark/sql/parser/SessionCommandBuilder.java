@@ -84,6 +84,9 @@ final class SessionCommandBuilder {
             case ReleaseContext release -> new SessionCommand.ReleaseSavepoint(Tokens.getName(release.identifier()));
             case SetTransactionContext set ->
                 new SessionCommand.SetTransaction(buildModes(set.transactionModes()), set.CHARACTERISTICS() != null);
+            case SqlParser.SetSnapshotContext set ->
+                new SessionCommand.ImportSnapshot(
+                        StringLiterals.decodeString(set.STRING().getSymbol()));
             case SetContext set -> buildSet(set);
             case ResetContext reset ->
                 reset.settingName().ALL() != null

@@ -40,16 +40,17 @@ final class RelationTables {
         return List.of(
                 defineTable(
                         "pg_class",
-                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool",
+                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, relreplident \"char\"",
                         """
                         relowner oid=10, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1,
                         reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhassubclass bool=f,
-                        relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relreplident "char"=d, relispartition bool=f,
+                        relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relispartition bool=f,
                         relacl _text, reloptions _text, relpartbound text""",
                         catalog -> {
                             Set<Long> linkedOids = ForeignKeyColumns.collectTableOids(catalog);
                             return listAll.apply(catalog)
-                                    .map(relation -> describeRelation(relation, linkedOids.contains(relation.oid())));
+                                    .map(relation ->
+                                            describeRelation(relation, catalog, linkedOids.contains(relation.oid())));
                         }),
                 defineTable(
                         "pg_attribute",
@@ -108,7 +109,7 @@ final class RelationTables {
     }
 
     /** PostgreSQL enforces foreign keys with triggers, and psql looks for them only in a table that {@code hasTriggers}. */
-    private static @Nullable Object[] describeRelation(CatalogRelation relation, boolean hasTriggers) {
+    private static @Nullable Object[] describeRelation(CatalogRelation relation, Catalog catalog, boolean hasTriggers) {
         long accessMethod = switch (relation.kind()) {
             case "v", "S" -> 0;
             case "i" -> ServerTables.INDEX_ACCESS_METHOD;
@@ -123,7 +124,8 @@ final class RelationTables {
                 relation.columns().size(),
                 relation.checks().size(),
                 !relation.indexes().isEmpty(),
-                hasTriggers);
+                hasTriggers,
+                catalog.getPublications().fullIdentityTableIds().contains((int) relation.oid()) ? "f" : "d");
     }
 
     private static Stream<@Nullable Object[]> describeColumns(

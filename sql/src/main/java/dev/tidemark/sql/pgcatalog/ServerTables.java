@@ -40,9 +40,7 @@ final class ServerTables {
             pg_partitioned_table: partrelid oid, partstrat "char"
             pg_policy: oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles _oid, polqual text, polwithcheck text
             pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid, proretset bool, proargmodes _char
-            pg_publication: oid oid, pubname name, puballtables bool
             pg_publication_namespace: oid oid, pnpubid oid, pnnspid oid
-            pg_publication_rel: oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector
             pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid
             pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled "char"
             pg_statistic_ext: oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int2, stxkind _char
@@ -79,9 +77,9 @@ final class ServerTables {
                         dattablespace oid=0, datcollate text=C, datctype text=C, datlocale text=C.UTF-8, daticulocale text, daticurules text, datacl _text""", _ -> Stream.<@Nullable Object[]>of(listValues())),
                 defineTable(
                         "pg_roles",
-                        "oid oid, rolname name, rolsuper bool, rolcreaterole bool",
+                        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolreplication bool",
                         """
-                        rolinherit bool=t, rolcreatedb bool=f, rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolvaliduntil timestamptz, rolbypassrls bool=f""",
+                        rolinherit bool=t, rolcreatedb bool=f, rolcanlogin bool=t, rolconnlimit int4=-1, rolvaliduntil timestamptz, rolbypassrls bool=f""",
                         ServerTables::describeRoles)));
         Splitter.on('\n')
                 .omitEmptyStrings()
@@ -132,7 +130,8 @@ final class ServerTables {
                     user.name().equals(OWNER_NAME) ? OWNER_OID : FIRST_ROLE_OID + users.indexOf(user),
                     user.name(),
                     isAdministrator,
-                    isAdministrator);
+                    isAdministrator,
+                    user.mayUseSlots());
         });
     }
 }

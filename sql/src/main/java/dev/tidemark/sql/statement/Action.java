@@ -72,7 +72,8 @@ public sealed interface Action {
             @Nullable Expression asOf,
             @Nullable Expression upTo,
             boolean dependsOnColumnLists,
-            Map<Integer, Set<Integer>> usedColumns)
+            Map<Integer, Set<Integer>> usedColumns,
+            @Nullable String slotName)
             implements Action {}
 
     record Ddl(DdlPlan plan) implements Action {}

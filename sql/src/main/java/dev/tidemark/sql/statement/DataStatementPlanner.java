@@ -163,7 +163,8 @@ final class DataStatementPlanner {
                         bindTimestamp(subscribe.asOf(), "AS OF"),
                         bindTimestamp(subscribe.upTo(), "UP TO"),
                         dependsOnColumnLists,
-                        usedColumns);
+                        usedColumns,
+                        subscribe.slotName());
             }
         };
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.statement;
 
+import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.FromNode;
@@ -20,6 +21,29 @@ final class DirectCallCollector {
 
     DirectCallCollector(Set<FromNode.TableFunction> calls) {
         this.calls = calls;
+    }
+
+    /** Returns {@code SELECT f(...)} as {@code SELECT * FROM f(...)} if {@code f} has side effects, and any other statement as it is. */
+    static DataStatement moveCallToFrom(DataStatement statement, SystemCatalog systemCatalog) {
+        if (statement instanceof DataStatement.Select(QueryNode query, ExpressionNode asOf)
+                && query.isBodyOnly()
+                && query.body() instanceof QueryNode.Select select
+                && select.items().size() == 1
+                && select.items().getFirst() instanceof QueryNode.SingleColumn column
+                && column.expression() instanceof ExpressionNode.Call call
+                && systemCatalog.hasTableFunction(call.name())
+                && select.equals(createSelect(column, List.of()))) {
+            FromNode.Alias alias =
+                    column.alias() == null ? null : new FromNode.Alias(column.alias(), List.of(column.alias()));
+            FromNode source = new FromNode.TableFunction(call.name(), call.arguments(), false, alias);
+            return new DataStatement.Select(
+                    QueryNode.of(createSelect(new QueryNode.AllColumns(null), List.of(source))), asOf);
+        }
+        return statement;
+    }
+
+    private static QueryNode.Select createSelect(QueryNode.SelectItem item, List<FromNode> from) {
+        return new QueryNode.Select(false, List.of(), List.of(item), from, null, null, null);
     }
 
     void visitStatement(DataStatement statement) {

@@ -48,7 +48,8 @@ public final class Planner {
                 Collections.nCopies(Math.max(statement.parameterCount() - declaredTypes.size(), 0), SqlType.UNKNOWN));
         BindContext context = new BindContext(catalog, systemCatalog, parameterTypes);
         return switch (statement.node()) {
-            case DataStatement data -> {
+            case DataStatement original -> {
+                DataStatement data = DirectCallCollector.moveCallToFrom(original, systemCatalog);
                 new DirectCallCollector(context.getPlanning().getDirectCalls()).visitStatement(data);
                 yield new DataStatementPlanner(context, Statistics.create(probeResults, parameterTypes.size()))
                         .planStatement(data);

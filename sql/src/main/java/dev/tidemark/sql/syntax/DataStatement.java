@@ -73,7 +73,8 @@ public sealed interface DataStatement extends StatementNode {
             boolean snapshot,
             boolean progress,
             @Nullable ExpressionNode asOf,
-            @Nullable ExpressionNode upTo)
+            @Nullable ExpressionNode upTo,
+            @Nullable String slotName)
             implements DataStatement {}
 
     /** The table of a write, with the clauses that all writes share. */

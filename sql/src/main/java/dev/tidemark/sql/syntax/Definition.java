@@ -2,9 +2,11 @@ package dev.tidemark.sql.syntax;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. */
@@ -52,6 +54,30 @@ public sealed interface Definition extends StatementNode {
     /** TRUNCATE with RESTART IDENTITY, which replaces sequences. */
     record TruncateAndRestart(DataStatement.Truncate truncate) implements Definition {}
 
+    /** CREATE, ALTER or DROP PUBLICATION. */
+    sealed interface PublicationChange extends Definition {}
+
+    record CreatePublication(
+            String name, boolean hasAllTables, List<QualifiedName> tables, Set<Publication.Operation> operations)
+            implements PublicationChange {}
+
+    /** A null {@code tableChange} or {@code operations} leaves that part as it is. */
+    record AlterPublication(
+            String name,
+            @Nullable TableListChange tableChange,
+            List<QualifiedName> tables,
+            @Nullable Set<Publication.Operation> operations)
+            implements PublicationChange {}
+
+    record DropPublications(List<String> names, boolean ifExists) implements PublicationChange {}
+
+    /** What ALTER PUBLICATION does with the tables that it names. */
+    enum TableListChange {
+        ADD,
+        SET,
+        DROP
+    }
+
     /** A statement that only an administrator may run. */
     sealed interface Administration extends Definition {}
 
@@ -71,7 +97,8 @@ public sealed interface Definition extends StatementNode {
     record UserOptions(
             UserDefinition.@Nullable Role role,
             boolean setsPassword,
-            @Nullable String password) {
+            @Nullable String password,
+            @Nullable Boolean replication) {
         @Override
         public String toString() {
             return "UserOptions[role=" + role + "]";
@@ -155,4 +182,6 @@ public sealed interface Definition extends StatementNode {
 
     /** Renames a column, or the table if {@code columnName} is null. */
     record Rename(@Nullable String columnName, String newName) implements Alteration {}
+
+    record SetReplicaIdentity(boolean isFull) implements Alteration {}
 }

@@ -22,6 +22,9 @@ public sealed interface SessionCommand extends StatementNode {
     /** SET TRANSACTION, or SET SESSION CHARACTERISTICS AS TRANSACTION if {@code sessionDefault}. */
     record SetTransaction(TransactionModes modes, boolean sessionDefault) implements SessionCommand {}
 
+    /** SET TRANSACTION SNAPSHOT. */
+    record ImportSnapshot(String name) implements SessionCommand {}
+
     /** SET or RESET of one setting. A null {@code value} restores the default; a list is joined with {@code ", "}. */
     record SetSetting(String name, @Nullable String value, boolean local) implements SessionCommand {}
 

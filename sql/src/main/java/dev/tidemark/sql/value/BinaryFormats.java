@@ -54,6 +54,7 @@ final class BinaryFormats {
             case INT4 -> Long.valueOf(input.getInt());
             case OID -> Long.valueOf(Integer.toUnsignedLong(input.getInt()));
             case INT8 -> Long.valueOf(input.getLong());
+            case PG_LSN, XID8 -> Long.valueOf(Integers.checkRange(input.getLong(), kind));
             case FLOAT4 -> Double.valueOf(input.getFloat());
             case FLOAT8 -> Double.valueOf(input.getDouble());
             case NUMERIC -> readNumeric(input);
@@ -172,7 +173,7 @@ final class BinaryFormats {
             case BOOLEAN -> new byte[] {(byte) ((Boolean) value ? 1 : 0)};
             case INT2 -> Shorts.toByteArray(((Long) value).shortValue());
             case INT4, OID -> Ints.toByteArray(((Long) value).intValue());
-            case INT8, TIME -> Longs.toByteArray((Long) value);
+            case INT8, TIME, PG_LSN, XID8 -> Longs.toByteArray((Long) value);
             case FLOAT4 -> Ints.toByteArray(Float.floatToIntBits(((Double) value).floatValue()));
             case FLOAT8 -> Longs.toByteArray(Double.doubleToLongBits((Double) value));
             case NUMERIC -> formatNumeric((BigDecimal) value);

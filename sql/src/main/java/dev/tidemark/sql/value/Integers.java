@@ -30,6 +30,7 @@ public final class Integers {
             case INT2 -> value == (short) value;
             case INT4 -> value == (int) value;
             case OID -> value >= 0 && value <= MAX_OID;
+            case PG_LSN, XID8 -> value >= 0;
             default -> true;
         };
     }

@@ -79,7 +79,8 @@ public final class ValueFormats {
         TypeKind kind = type.kind();
         Object value = switch (kind) {
             case BOOLEAN -> parseBoolean(text);
-            case INT2, INT4, INT8, OID -> Long.valueOf(Integers.parseText(text, kind));
+            case INT2, INT4, INT8, OID, XID8 -> Long.valueOf(Integers.parseText(text, kind));
+            case PG_LSN -> Long.valueOf(LsnFormat.parseText(text));
             case FLOAT4, FLOAT8 -> Double.valueOf(Floats.parseText(text, kind));
             case NUMERIC -> Numerics.parseText(text);
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
@@ -121,7 +122,9 @@ public final class ValueFormats {
         }
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB -> value.toString();
+            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB, XID8 ->
+                value.toString();
+            case PG_LSN -> LsnFormat.formatText((Long) value);
             case FLOAT4, FLOAT8 -> Floats.formatText((Double) value, type.kind());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
             case BPCHAR ->

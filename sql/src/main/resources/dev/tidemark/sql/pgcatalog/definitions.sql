@@ -25,7 +25,7 @@ CREATE FUNCTION pg_catalog.pg_collation_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_type_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_function_is_visible(oid) RETURN $1 IS NOT NULL;
 
--- Comments, sizes, partitions, publications, rules, statistics objects and user-defined functions do not exist or are not known.
+-- Comments, sizes, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
 CREATE FUNCTION pg_catalog.obj_description(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.obj_description(oid, name) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURN NULL::text;
@@ -33,11 +33,17 @@ CREATE FUNCTION pg_catalog.col_description(oid, int4) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_table_size(oid) RETURN NULL::int8;
 CREATE FUNCTION pg_catalog.pg_size_pretty(int8) RETURN $1 || ' bytes';
 CREATE FUNCTION pg_catalog.pg_partition_ancestors(regclass) RETURN unnest(NULL::regclass[]);
-CREATE FUNCTION pg_catalog.pg_relation_is_publishable(regclass) RETURN false;
 CREATE FUNCTION pg_catalog.pg_get_ruledef(oid, bool) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_result(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_arguments(oid) RETURN NULL::text;
+
+CREATE FUNCTION pg_catalog.pg_relation_is_publishable(regclass) RETURN
+    EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = $1::oid AND relkind = 'r' AND relnamespace = 2200);
+
+-- Users are not members of each other, but an administrator has the privileges of all.
+CREATE FUNCTION pg_catalog.pg_has_role(name, oid, text) RETURN
+    (SELECT rolsuper OR oid = $2 FROM pg_catalog.pg_roles WHERE rolname = $1);
 
 CREATE VIEW pg_catalog.pg_user AS
     SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles;

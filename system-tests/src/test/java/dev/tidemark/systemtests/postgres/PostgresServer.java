@@ -55,7 +55,7 @@ public final class PostgresServer {
                 "--wait",
                 "--log=" + directory.resolve("server.log"),
                 "--options=-p " + port
-                        + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC -c log_min_messages=fatal");
+                        + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c fsync=off -c jit=off -c timezone=UTC -c log_min_messages=fatal");
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer));
     }
 

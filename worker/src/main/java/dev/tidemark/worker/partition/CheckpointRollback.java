@@ -111,7 +111,7 @@ public final class CheckpointRollback {
                             manifest.partition(),
                             timestamp,
                             state.catalog(),
-                            manifest.horizon(),
+                            manifest.horizon().withHolds(state.getFeed().computeHolds()),
                             keyspaces,
                             List.of(),
                             manifest.version(),

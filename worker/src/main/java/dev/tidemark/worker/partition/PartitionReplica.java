@@ -101,6 +101,16 @@ public final class PartitionReplica implements AutoCloseable {
         return horizon.since();
     }
 
+    /** As {@link #getSince}, for a table that a slot may hold. */
+    public long getTableSince(int tableId) {
+        return horizon.getTableSince(tableId);
+    }
+
+    /** Returns the table, or what remains of it after its drop, or null. */
+    public @Nullable StoredTable findRetainedTable(int tableId) {
+        return tables.findRetainedTable(tableId);
+    }
+
     /** Returns the last complete checkpoint. Its runs exist while the caller holds a pin that it acquired earlier. */
     public Manifest getDurableManifest() {
         return checkpointer.getDurableManifest();
@@ -133,6 +143,7 @@ public final class PartitionReplica implements AutoCloseable {
     }
 
     void measureSpace(SpaceMeter meter) {
+        meter.setHorizon(horizon);
         tables.measureSpace(meter);
     }
 
@@ -305,16 +316,21 @@ public final class PartitionReplica implements AutoCloseable {
 
     private void applyControlRecord(ControlRecord record, long timestamp) {
         switch (record) {
-            case ControlRecord.CatalogChanged changed -> tables.applyCatalog(changed.catalog(), timestamp);
+            case ControlRecord.CatalogChanged changed -> {
+                tables.applyCatalog(changed.catalog(), timestamp);
+                tables.releaseDroppedTables(horizon);
+            }
             case ControlRecord.RetentionAdvanced retention -> {
                 horizon = new Horizon(
                         Math.max(horizon.since(), retention.since()),
                         Math.max(horizon.purgeTimestamp(), retention.purgeTimestamp()),
                         Math.max(
                                 horizon.rowExpiryTimestamp(),
-                                OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())));
-                tables.releaseDroppedTables(horizon.since());
+                                OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())),
+                        horizon.holds());
+                tables.releaseDroppedTables(horizon);
             }
+            case ControlRecord.HistoryHeld held -> horizon = horizon.withHolds(held.holds());
             case ControlRecord.RangeStaged range ->
                 stages.openRange(Manifest.RangeEntry.create(range, partition), horizon.since());
             case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);

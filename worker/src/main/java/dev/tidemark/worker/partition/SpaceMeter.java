@@ -2,6 +2,7 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.disk.WorkerUsage;
+import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.Run;
@@ -20,6 +21,8 @@ import java.util.TreeMap;
 public final class SpaceMeter {
     private final Map<Integer, Long> byteCountsByTableId = new HashMap<>();
     private final SortedMap<Long, Long> historyBytesByTimestamp = new TreeMap<>();
+    private final Map<String, Long> heldBytesBySlot = new HashMap<>();
+    private Horizon horizon = Horizon.INITIAL;
     private long unwrittenBytes;
     private long maxKeyspaceBytes;
 
@@ -43,7 +46,13 @@ public final class SpaceMeter {
                 meter.maxKeyspaceBytes,
                 meter.byteCountsByTableId.isEmpty() ? 0 : Collections.max(meter.byteCountsByTableId.values()),
                 HistoryUsage.summarize(meter.historyBytesByTimestamp),
-                exhaustedPartitions);
+                exhaustedPartitions,
+                meter.heldBytesBySlot);
+    }
+
+    /** Sets the horizon of the replica whose tables are added next. */
+    void setHorizon(Horizon replicaHorizon) {
+        horizon = replicaHorizon;
     }
 
     void addTable(StoredTable table) {
@@ -51,28 +60,36 @@ public final class SpaceMeter {
             long keyspaceBytes = target.getKeyspace().estimateLiveBytes();
             maxKeyspaceBytes = Math.max(maxKeyspaceBytes, keyspaceBytes);
             byteCountsByTableId.merge(table.getId(), keyspaceBytes, Long::sum);
-            target.getKeyspace().measureDeletedBytes(this::addHistory);
+            target.getKeyspace().measureDeletedBytes((timestamp, byteCount) -> addHistory(table, timestamp, byteCount));
             for (Layer layer : target.getKeyspace().getLayers()) {
                 unwrittenBytes += layer.getUnwrittenBytes();
                 if (layer instanceof RunLayer stored && stored.superseded() instanceof Run superseded) {
-                    addHistory(layer.getMaxTimestamp(), superseded.getByteCount());
+                    addHistory(table, layer.getMaxTimestamp(), superseded.getByteCount());
                 }
             }
         }
         // A deleted row stays in the rows too, but the history has its size.
         for (Layer layer : table.getHistory().keyspace().getLayers()) {
             unwrittenBytes += layer.getUnwrittenBytes();
-            addHistory(layer.getMaxTimestamp(), sumRunBytes(layer));
+            addHistory(table, layer.getMaxTimestamp(), sumRunBytes(layer));
         }
     }
 
-    void addDroppedKeyspace(Keyspace keyspace, long dropTimestamp) {
-        keyspace.getLayers().forEach(layer -> addHistory(dropTimestamp, sumRunBytes(layer)));
+    void addDroppedTable(StoredTable table, long dropTimestamp) {
+        for (Keyspace keyspace : List.of(table.getKeyspace(), table.getHistory().keyspace())) {
+            keyspace.getLayers().forEach(layer -> addHistory(table, dropTimestamp, sumRunBytes(layer)));
+        }
     }
 
-    private void addHistory(long timestamp, long byteCount) {
+    private void addHistory(StoredTable table, long timestamp, long byteCount) {
         if (byteCount > 0) {
             historyBytesByTimestamp.merge(timestamp, byteCount, Long::sum);
+            horizon.getHolds().timestampsBySlot().forEach((slotName, heldTimestamps) -> {
+                if (timestamp <= horizon.since()
+                        && timestamp > heldTimestamps.getOrDefault(table.getId(), Long.MAX_VALUE)) {
+                    heldBytesBySlot.merge(slotName, byteCount, Long::sum);
+                }
+            });
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidemark.worker.partition;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
@@ -14,7 +15,6 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.Run;
-import dev.tidemark.worker.store.ValueKind;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of a replica under its current catalog. The apply thread changes it, and any thread reads it. */
 final class TableSet {
-    /** The keyspace of a dropped table is never read, written or merged, so any options do. */
-    private static final KeyspaceOptions DROPPED_OPTIONS =
-            new KeyspaceOptions(ValueKind.REPLACING, false, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
 
     private final ReplicaTasks tasks;
     private final DerivedKeyspaceUpdater updater;
@@ -64,16 +61,17 @@ final class TableSet {
         this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
         state.tables().values().forEach(updater::resumeDeletions);
-        manifest.keyspaces().forEach((id, rows) -> {
-            Manifest.KeyspaceEntry history = manifest.keyspaces().get(-id);
-            if (id > 0 && history != null && !state.tables().containsKey(id)) {
+        for (int id : manifest.keyspaces().keySet()) {
+            if (id > 0
+                    && manifest.keyspaces().containsKey(-id)
+                    && !state.tables().containsKey(id)) {
                 droppedTables.addTable(
                         id,
                         manifest.timestamp(),
-                        openKeyspace(DROPPED_OPTIONS, rows, false),
-                        openKeyspace(DROPPED_OPTIONS, history, false));
+                        (keyspaceId, options, _) ->
+                                openKeyspace(options, manifest.keyspaces().get(keyspaceId), false));
             }
-        });
+        }
     }
 
     Catalog getCatalog() {
@@ -113,8 +111,13 @@ final class TableSet {
         }
     }
 
-    void releaseDroppedTables(long since) {
-        droppedTables.releaseTables(since);
+    void releaseDroppedTables(Horizon horizon) {
+        droppedTables.releaseTables(horizon);
+    }
+
+    @Nullable
+    StoredTable findRetainedTable(int tableId) {
+        return state.tables().get(tableId) instanceof StoredTable table ? table : droppedTables.findTable(tableId);
     }
 
     /** Returns the table, or null if it has yet to be created. Throws {@link SqlException} if it has been dropped. */
@@ -245,14 +248,15 @@ final class TableSet {
     }
 
     /** Returns what the keyspace {@code keyspaceId} may discard if readers need nothing before {@code horizon}. */
-    Horizon getHorizon(int keyspaceId, Horizon horizon) {
+    Horizon getHorizon(int keyspaceId, Horizon readerHorizon) {
+        StoredTable owner = state.tablesByTargetId().get(keyspaceId);
+        Horizon horizon = readerHorizon.limitSince(
+                readerHorizon.getTableSince(owner != null ? owner.getId() : Math.abs(keyspaceId)));
         StoredTable historyOwner = state.tables().get(-keyspaceId);
         if (historyOwner != null) {
             return historyOwner.getHistoryHorizon(horizon);
         }
-        return state.tablesByTargetId().get(keyspaceId) instanceof StoredTable owner
-                ? owner.getRowHorizon(horizon)
-                : horizon;
+        return owner != null ? owner.getRowHorizon(horizon) : horizon;
     }
 
     private void bindTables(
@@ -272,13 +276,15 @@ final class TableSet {
         tables.values()
                 .forEach(table ->
                         table.getDeltaTargets().forEach(target -> tablesByTargetId.put(target.getId(), table)));
+        // A reader of the change feed finds a dropped table in one of the two at all times.
+        for (int id : Sets.difference(previous.tables().keySet(), tables.keySet())) {
+            droppedTables.addTable(
+                    id,
+                    timestamp,
+                    (keyspaceId, _, _) ->
+                            Objects.requireNonNull(previous.keyspaces().get(keyspaceId)));
+        }
         state = new State(catalog, tables, keyspaces, tablesByTargetId);
-        previous.tables().forEach((id, table) -> {
-            if (!tables.containsKey(id)) {
-                droppedTables.addTable(
-                        id, timestamp, table.getKeyspace(), table.getHistory().keyspace());
-            }
-        });
         previous.keyspaces().forEach((id, keyspace) -> {
             if (keyspaces.get(id) != keyspace && !previous.tables().containsKey(Math.abs(id))) {
                 keyspace.drop();

@@ -79,6 +79,7 @@ final class ReadExecution {
             PageToken next = ReplicaAccess.<@Nullable PageToken>read(
                     replicas,
                     cursor.partition(),
+                    replica -> replica.getTableSince(request.spec().tableId()),
                     oldestTimestamp,
                     request.timestamp(),
                     replica -> readPartition(replica, PageToken.decode(cursor.token())));

@@ -256,6 +256,19 @@ public final class ReadService implements AutoCloseable {
         return response;
     }
 
+    /** Handles {@link WorkerProtocol#READ_CHANGES} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> readChanges(WorkerProtocol.ReadChanges request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        Runnable read =
+                () -> completeRead(new ChangePageReader(request, PAGE_SLICE_NANOS).readPage(replicas), response);
+        runGuarded(response, () -> {
+            checkServing(request.cursor().partition());
+            runWhenApplied(
+                    request.timestamp(), response, () -> enqueueRequest(scanPool, Cancellation::new, response, read));
+        });
+        return response;
+    }
+
     /** Handles {@link WorkerProtocol#PREPARE_STAGE} without blocking. */
     public CompletableFuture<WorkerProtocol.ReadResponse> prepareStage(WorkerProtocol.PrepareStage request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();

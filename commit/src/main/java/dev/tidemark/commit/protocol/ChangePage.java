@@ -1,0 +1,64 @@
+package dev.tidemark.commit.protocol;
+
+import dev.tidemark.core.ByteReader;
+import dev.tidemark.core.ByteWriter;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.Codec;
+import dev.tidemark.sql.catalog.Publication.Operation;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One page of {@link WorkerProtocol#READ_CHANGES}. {@code changes} is empty if they were only counted. */
+public record ChangePage(Map<Operation, Long> counts, Bytes changes) {
+    private static final Codec<ChangePage> CODEC = Codec.of(ChangePage.class);
+    private static final byte[] NO_ROW = {};
+
+    /** The net change of one key in one transaction. The rows are as stored, so they may lack columns that were added later. */
+    public record KeyChange(
+            long timestamp,
+            int tableId,
+            @Nullable Row oldRow,
+            @Nullable Row newRow) {
+        public Operation getOperation() {
+            return oldRow == null ? Operation.INSERT : newRow == null ? Operation.DELETE : Operation.UPDATE;
+        }
+
+        public long getByteCount() {
+            return (oldRow == null ? 0 : oldRow.getEncoded().length)
+                    + (newRow == null ? 0 : newRow.getEncoded().length);
+        }
+    }
+
+    public static void writeChange(
+            ByteWriter writer, long timestamp, int tableId, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+        writer.writeFixedLong(timestamp);
+        writer.writeUnsigned(tableId);
+        writer.writeBytes(Objects.requireNonNullElse(oldRow, NO_ROW));
+        writer.writeBytes(Objects.requireNonNullElse(newRow, NO_ROW));
+    }
+
+    public static KeyChange readChange(ByteReader reader) {
+        return new KeyChange(reader.readFixedLong(), (int) reader.readUnsigned(), readRow(reader), readRow(reader));
+    }
+
+    /** Returns the page that {@link #toResponse} has put into {@code response}. */
+    public static ChangePage fromResponse(WorkerProtocol.Rows response) {
+        return CODEC.decode(((Bytes) Objects.requireNonNull(
+                        response.updates().getFirst().row().get(0)))
+                .getArray());
+    }
+
+    public WorkerProtocol.Rows toResponse(List<WorkerProtocol.PartitionCursor> unfinished, long visitCount) {
+        return new WorkerProtocol.Rows(
+                List.of(new Update(Row.of(Bytes.wrap(CODEC.encode(this))), 1)), List.of(), unfinished, visitCount);
+    }
+
+    private static @Nullable Row readRow(ByteReader reader) {
+        byte[] encoded = reader.readBytes();
+        return encoded.length == 0 ? null : Row.wrapEncoded(encoded);
+    }
+}

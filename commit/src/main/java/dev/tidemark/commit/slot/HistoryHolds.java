@@ -1,0 +1,34 @@
+package dev.tidemark.commit.slot;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** For each valid slot, the timestamp from which each of its tables must stay readable, even if it has been dropped. */
+public record HistoryHolds(Map<String, Map<Integer, Long>> timestampsBySlot) {
+    public static final HistoryHolds NONE = new HistoryHolds(Map.of());
+
+    /** Returns the oldest readable timestamp of a table, given that of the tables without a hold. */
+    public long getTableSince(int tableId, long since) {
+        long tableSince = since;
+        for (Map<Integer, Long> timestamps : timestampsBySlot.values()) {
+            tableSince = Math.min(tableSince, timestamps.getOrDefault(tableId, since));
+        }
+        return tableSince;
+    }
+
+    public boolean holdsTable(int tableId) {
+        return getTableSince(tableId, Long.MAX_VALUE) != Long.MAX_VALUE;
+    }
+
+    /** Returns these holds without the history that {@code previous} has already released at {@code since}. */
+    public HistoryHolds limitTo(HistoryHolds previous, long since) {
+        Map<String, Map<Integer, Long>> limited = new TreeMap<>();
+        timestampsBySlot.forEach((slotName, timestamps) -> limited.put(
+                slotName,
+                Map.copyOf(Maps.transformEntries(
+                        timestamps,
+                        (tableId, timestamp) -> Math.max(timestamp, previous.getTableSince(tableId, since))))));
+        return new HistoryHolds(limited);
+    }
+}

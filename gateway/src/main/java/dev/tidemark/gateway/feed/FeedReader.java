@@ -1,0 +1,219 @@
+package dev.tidemark.gateway.feed;
+
+import com.google.common.base.Verify;
+import com.google.common.primitives.Longs;
+import dev.tidemark.commit.protocol.ChangePage.KeyChange;
+import dev.tidemark.commit.slot.FeedState;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.commit.slot.RestartPoint;
+import dev.tidemark.commit.slot.Slot;
+import dev.tidemark.commit.slot.SlotProtocol;
+import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.sql.catalog.Publication.Operation;
+import dev.tidemark.sql.value.FeedPositions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the transactions of a slot in commit order, one <em>window</em> of timestamps at a time. No table changes its definition
+ * within a window. One thread uses it.
+ *
+ * <p>A transaction's deletions precede its updates, and those its insertions, so that a consumer frees a unique value before it uses it
+ * again. Each kind is ordered by partition, table and key. Every change of the slot's tables takes a position, whether or not the
+ * consumer receives it. Positions therefore follow from the log and any restart point alone.
+ */
+public final class FeedReader implements AutoCloseable {
+    /** A larger transaction is counted, because its first message names its last position, and then read once for each operation. */
+    private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+    private static final int CHANGE_OBJECT_BYTES = 128;
+
+    private final Coordinator coordinator;
+    private final SlotClient slots;
+    private final Slot slot;
+    private final Cancellation cancellation;
+    private final MemoryContext memory;
+    private final ClusterSource source;
+    private final List<KeyChange> buffered = new ArrayList<>();
+
+    private FeedState feed = FeedState.EMPTY;
+    private long catalogVersion = -1;
+    private PartitionChanges.Scope scope;
+    private long nextVersionTimestamp;
+
+    private RestartPoint restart;
+    private long windowEnd;
+    private PartitionChanges changes = new PartitionChanges(List.of());
+    private long reservedBytes;
+    private int bufferIndex;
+
+    /** Present during a transaction that exceeds the buffer: the number of changes of each operation that has yet to start. */
+    private @Nullable SortedMap<Operation, Long> unreadCounts;
+    /** The remaining changes of the operation that has started. */
+    private long unreadCount;
+
+    FeedReader(
+            Coordinator coordinator,
+            SlotClient slots,
+            Slot slot,
+            MemoryContext parentMemory,
+            Cancellation cancellation) {
+        this.coordinator = coordinator;
+        this.slots = slots;
+        this.slot = slot;
+        this.cancellation = cancellation;
+        memory = parentMemory.createChild();
+        source = coordinator.openSource(cancellation).withMemory(memory);
+        restart = slot.restart();
+        scope = new PartitionChanges.Scope(source, 0, new TreeMap<>());
+    }
+
+    /** Returns the boundary after the last transaction that {@link #readTransaction} has returned, or at the end of the window. */
+    public RestartPoint getRestartPoint() {
+        return restart;
+    }
+
+    /** Returns the tables of the current window by id. */
+    public Map<Integer, PublishedTable> getTables() {
+        return scope.tables();
+    }
+
+    /** Starts the next window, which ends by {@code maxTimestamp}. Returns whether it ends with the last commit. */
+    public boolean openWindow(long maxTimestamp) {
+        long latest = coordinator.readLatestTimestamp(cancellation);
+        long version = coordinator.getCatalog().version();
+        long firstTimestamp = restart.timestamp() + 1;
+        if (version != catalogVersion) {
+            feed = fetchFeed();
+            catalogVersion = version;
+            nextVersionTimestamp = 0;
+        }
+        if (firstTimestamp >= nextVersionTimestamp) {
+            scope = new PartitionChanges.Scope(
+                    source, coordinator.getTopology().getPartitionCount(), feed.collectTables(slot, firstTimestamp));
+            nextVersionTimestamp = feed.findNextVersionTimestamp(firstTimestamp);
+        }
+        windowEnd = Math.max(restart.timestamp(), Longs.min(latest, maxTimestamp, nextVersionTimestamp - 1));
+        readRestOfWindow();
+        return windowEnd >= latest;
+    }
+
+    /** Returns the next transaction, or null at the end of the window. The unread changes of the previous one are skipped. */
+    public @Nullable FeedTransaction readTransaction() {
+        if (unreadCounts != null) {
+            readRestOfWindow();
+        }
+        buffered.clear();
+        bufferIndex = 0;
+        if (!(changes.startNextTimestamp() instanceof Long timestamp)) {
+            restart = new RestartPoint(windowEnd, restart.position());
+            return null;
+        }
+        long changeCount = tryBufferChanges() ? buffered.size() : countLargeTransaction(timestamp);
+        FeedTransaction transaction = new FeedTransaction(
+                timestamp, Math.max(restart.position() + 1, FeedPositions.getFirstPosition(timestamp)), changeCount);
+        restart = new RestartPoint(timestamp, transaction.getEndPosition());
+        return transaction;
+    }
+
+    /** Returns the next change of the current transaction, or null after its last. */
+    public @Nullable KeyChange readChange() {
+        if (unreadCounts == null) {
+            return bufferIndex < buffered.size() ? buffered.get(bufferIndex++) : null;
+        }
+        KeyChange change = changes.pollChange();
+        Verify.verify(
+                (change == null) == (unreadCount == 0),
+                "replicas disagree on the number of changes at timestamp %s",
+                restart.timestamp());
+        if (change != null) {
+            unreadCount--;
+            return change;
+        }
+        if (!(unreadCounts.pollFirstEntry() instanceof Map.Entry<Operation, Long> next)) {
+            return null;
+        }
+        unreadCount = next.getValue();
+        replaceChanges(scope.readChanges(restart.timestamp() - 1, restart.timestamp(), next.getKey()));
+        changes.startNextTimestamp();
+        return readChange();
+    }
+
+    /** Returns the last boundary at or before {@code position} and {@code maxTimestamp}, which must have committed. */
+    RestartPoint skipTransactions(long position, long maxTimestamp) {
+        while (restart.timestamp() < maxTimestamp) {
+            openWindow(maxTimestamp);
+            for (long previous = restart.position();
+                    readTransaction() instanceof FeedTransaction transaction;
+                    previous = restart.position()) {
+                if (transaction.getEndPosition() > position) {
+                    return new RestartPoint(transaction.timestamp() - 1, previous);
+                }
+            }
+        }
+        return restart;
+    }
+
+    /** Throws if the slot no longer holds what this reader has yet to read. */
+    public FeedState fetchFeed() {
+        SlotProtocol.SlotReport report = slots.fetchReport(cancellation);
+        Slot current = report.getSlot(slot.name());
+        if (current.id() != slot.id()) {
+            throw Slot.createMissingError(slot.name());
+        }
+        current.checkValid();
+        if (current.restart().timestamp() > restart.timestamp()) {
+            throw new SqlException(
+                    SqlState.OBJECT_IN_USE, "another session has advanced replication slot \"" + slot.name() + "\"");
+        }
+        return report.feed();
+    }
+
+    private boolean tryBufferChanges() {
+        long byteCount = 0;
+        while (byteCount <= MAX_BUFFERED_BYTES && changes.pollChange() instanceof KeyChange change) {
+            buffered.add(change);
+            byteCount += CHANGE_OBJECT_BYTES + change.getByteCount();
+        }
+        if (byteCount > reservedBytes) {
+            memory.addBytes(byteCount - reservedBytes);
+            reservedBytes = byteCount;
+        }
+        buffered.sort(Comparator.comparing(KeyChange::getOperation));
+        return byteCount <= MAX_BUFFERED_BYTES;
+    }
+
+    private long countLargeTransaction(long timestamp) {
+        buffered.clear();
+        replaceChanges(new PartitionChanges(List.of()));
+        unreadCounts = scope.countChanges(timestamp);
+        unreadCount = 0;
+        return unreadCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void readRestOfWindow() {
+        unreadCounts = null;
+        replaceChanges(scope.readChanges(restart.timestamp(), windowEnd, null));
+    }
+
+    private void replaceChanges(PartitionChanges next) {
+        changes.close();
+        changes = next;
+    }
+
+    @Override
+    public void close() {
+        changes.close();
+        memory.close();
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tidemark.gateway.feed;
+
+import com.google.common.collect.Maps;
+import dev.tidemark.commit.protocol.ChangePage;
+import dev.tidemark.commit.protocol.ChangePage.KeyChange;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.gateway.read.ChangePageCursor;
+import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.sql.catalog.Publication.Operation;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of all partitions in a range of timestamps. One thread uses it. */
+final class PartitionChanges implements AutoCloseable {
+    private static final int MAX_TOTAL_PAGE_BYTES = 4 << 20;
+    private static final int MAX_PAGE_BYTES = 256 << 10;
+
+    private final List<ChangePageCursor> cursors;
+    private long currentTimestamp;
+    private int cursorIndex;
+
+    /** The tables of one window, and where to read them. */
+    record Scope(ClusterSource source, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
+        /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code operation}. */
+        PartitionChanges readChanges(long afterTimestamp, long timestamp, @Nullable Operation operation) {
+            return new PartitionChanges(openCursors(
+                    afterTimestamp,
+                    timestamp,
+                    operation,
+                    Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount)));
+        }
+
+        /** Returns the number of changes at {@code timestamp}, for the operations that have any. */
+        SortedMap<Operation, Long> countChanges(long timestamp) {
+            SortedMap<Operation, Long> counts = new TreeMap<>();
+            try (PartitionChanges counters = new PartitionChanges(openCursors(timestamp - 1, timestamp, null, 0))) {
+                Queue<ChangePageCursor> unfinished = new ArrayDeque<>(counters.cursors);
+                while (unfinished.poll() instanceof ChangePageCursor counter) {
+                    if (counter.readPage() instanceof ChangePage page) {
+                        page.counts().forEach((operation, count) -> counts.merge(operation, count, Long::sum));
+                        unfinished.add(counter);
+                    }
+                }
+            }
+            counts.values().removeIf(count -> count == 0);
+            return counts;
+        }
+
+        private List<ChangePageCursor> openCursors(
+                long afterTimestamp, long timestamp, @Nullable Operation operation, int pageBytes) {
+            List<Integer> tableIds = List.copyOf(tables.keySet());
+            Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys = Map.copyOf(
+                    Maps.filterValues(Maps.transformValues(tables, PublishedTable::addedKey), key -> !key.isEmpty()));
+            return IntStream.range(0, tables.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
+                    .mapToObj(partition -> source.readChangePages(
+                            partition,
+                            cursor -> new WorkerProtocol.ReadChanges(
+                                    tableIds, addedKeys, operation, afterTimestamp, timestamp, pageBytes, cursor)))
+                    .toList();
+        }
+    }
+
+    PartitionChanges(List<ChangePageCursor> cursors) {
+        this.cursors = cursors;
+    }
+
+    /** Moves to the earliest unread timestamp and returns it, or null if there is none. */
+    @Nullable
+    Long startNextTimestamp() {
+        currentTimestamp = Long.MAX_VALUE;
+        cursorIndex = 0;
+        for (ChangePageCursor cursor : cursors) {
+            if (cursor.peekChange() instanceof KeyChange change) {
+                currentTimestamp = Math.min(currentTimestamp, change.timestamp());
+            }
+        }
+        return currentTimestamp == Long.MAX_VALUE ? null : currentTimestamp;
+    }
+
+    /** Returns the next change of the current timestamp, in the order of partition, table and key, or null after the last. */
+    @Nullable
+    KeyChange pollChange() {
+        for (; cursorIndex < cursors.size(); cursorIndex++) {
+            if (cursors.get(cursorIndex).pollChange(currentTimestamp) instanceof KeyChange change) {
+                return change;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        cursors.forEach(ChangePageCursor::close);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.worker.read;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import dev.tidemark.commit.protocol.ChangePage;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.core.ByteWriter;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
+import dev.tidemark.sql.catalog.Publication.Operation;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.table.ChangeHistory;
+import dev.tidemark.worker.table.StoredTable;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the histories of several tables into one {@link ChangePage}, whose order is the same on every replica. Not thread-safe. */
+final class ChangePageReader {
+    private static final int VISITS_PER_CLOCK_READ = 64;
+    private static final byte[] NO_KEY = {};
+
+    private final WorkerProtocol.ReadChanges request;
+    private final long deadlineNanos;
+    private final ByteWriter changes = new ByteWriter(0);
+    private final PriorityQueue<Head> heads =
+            new PriorityQueue<>(Comparator.comparingLong(Head::getTimestamp).thenComparingInt(Head::tableId));
+
+    private final long[] countsByOperation = new long[Operation.values().length];
+    private long visitCount;
+    private boolean isExhausted;
+
+    /** The unread changes of a table are at or after {@code position} in its history. */
+    private record Head(int tableId, Bytes position) {
+        static Head createAt(int tableId, long timestamp) {
+            return new Head(tableId, Bytes.wrap(ChangeHistory.encodePosition(timestamp, NO_KEY)));
+        }
+
+        long getTimestamp() {
+            return Longs.fromByteArray(position.getArray());
+        }
+
+        /** Returns the first timestamp at which the changes of {@code otherTableId} follow this head. */
+        long getFollowingTimestamp(int otherTableId) {
+            return otherTableId < tableId ? getTimestamp() + 1 : getTimestamp();
+        }
+    }
+
+    ChangePageReader(WorkerProtocol.ReadChanges request, long timeSliceNanos) {
+        this.request = request;
+        this.deadlineNanos = System.nanoTime() + timeSliceNanos;
+    }
+
+    WorkerProtocol.Rows readPage(ReplicaLookup replicas) {
+        Head start = PageToken.decode(request.cursor().token()) instanceof PageToken token
+                ? new Head(token.keyspaceId(), token.position())
+                : Head.createAt(0, request.afterTimestamp() + 1);
+        for (int tableId : request.tableIds()) {
+            heads.add(
+                    tableId == start.tableId() ? start : Head.createAt(tableId, start.getFollowingTimestamp(tableId)));
+        }
+        // The slot may have been confirmed past the earlier pages.
+        return ReplicaAccess.read(
+                replicas,
+                request.cursor().partition(),
+                this::getSince,
+                start.getTimestamp() - 1,
+                request.timestamp(),
+                this::mergeHistories);
+    }
+
+    private long getSince(PartitionReplica replica) {
+        long since = 0;
+        for (int tableId : request.tableIds()) {
+            since = Math.max(
+                    since,
+                    replica.findRetainedTable(tableId) == null ? Long.MAX_VALUE : replica.getTableSince(tableId));
+        }
+        return since;
+    }
+
+    private WorkerProtocol.Rows mergeHistories(PartitionReplica replica) {
+        while (!heads.isEmpty() && !isExhausted) {
+            Head head = heads.remove();
+            StoredTable table = replica.findRetainedTable(head.tableId());
+            if (table == null) {
+                throw new ReadRefusal(new WorkerProtocol.HistoryDiscarded(replica.getSince()));
+            }
+            long endTimestamp =
+                    heads.isEmpty() ? Long.MAX_VALUE : heads.element().getFollowingTimestamp(head.tableId());
+            byte[] position = table.getHistory()
+                    .scanChanges(
+                            head.position().getArray(),
+                            request.timestamp(),
+                            change -> change.getTimestamp() < endTimestamp && tryAddChange(head.tableId(), change));
+            if (position != null) {
+                heads.add(new Head(head.tableId(), Bytes.wrap(position)));
+            }
+        }
+        return new ChangePage(
+                        Maps.toMap(List.of(Operation.values()), operation -> countsByOperation[operation.ordinal()]),
+                        Bytes.wrap(changes.toByteArray()))
+                .toResponse(
+                        heads.stream()
+                                .min(heads.comparator())
+                                .map(next -> new WorkerProtocol.PartitionCursor(
+                                        replica.getPartition(),
+                                        PageToken.of(
+                                                        next.tableId(),
+                                                        next.position().getArray())
+                                                .encode()))
+                                .stream()
+                                .toList(),
+                        visitCount);
+    }
+
+    private boolean tryAddChange(int tableId, Cursor change) {
+        if (isExhausted) {
+            return false;
+        }
+        byte[] @Nullable [] rows = new byte[2][];
+        DiffList.forEach(change.readValue(), (row, diff) -> rows[diff < 0 ? 0 : 1] = row);
+        if (rows[0] != null && rows[1] != null && !changesAddedKey(tableId, rows[0], rows[1])) {
+            // Whether a replica stores an update that changes nothing depends on how it has applied the transaction.
+            if (!Arrays.equals(rows[0], rows[1])) {
+                addChange(Operation.UPDATE, change.getTimestamp(), tableId, rows[0], rows[1]);
+            }
+        } else {
+            if (rows[0] != null) {
+                addChange(Operation.DELETE, change.getTimestamp(), tableId, rows[0], null);
+            }
+            if (rows[1] != null) {
+                addChange(Operation.INSERT, change.getTimestamp(), tableId, null, rows[1]);
+            }
+        }
+        isExhausted = changes.getLength() > request.maxPageBytes()
+                || (++visitCount % VISITS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos > 0);
+        return true;
+    }
+
+    private boolean changesAddedKey(int tableId, byte[] oldRow, byte[] newRow) {
+        if (!(request.addedKeys().get(tableId) instanceof List<PublishedTable.PublishedColumn> key)) {
+            return false;
+        }
+        Row before = Row.wrapEncoded(oldRow);
+        Row after = Row.wrapEncoded(newRow);
+        return key.stream().anyMatch(column -> !Objects.equals(column.getValue(before), column.getValue(after)));
+    }
+
+    private void addChange(
+            Operation operation, long timestamp, int tableId, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+        countsByOperation[operation.ordinal()]++;
+        if (request.maxPageBytes() > 0 && (request.operation() == null || request.operation() == operation)) {
+            ChangePage.writeChange(changes, timestamp, tableId, oldRow, newRow);
+        }
+    }
+}
