@@ -35,7 +35,13 @@ at any age. With three nodes on four busy cores, 200 sessions and a timeout of 3
 
 **Open.** Writes that cannot be folded still queue for the 5% of the time that reservations of ranges get. With 56 maxima, or with `format`, 100 sessions
 waited for about 30 s. The former probably exceed the budget for evaluation, and timed out more often than before (60 against 39, one run).
-Removing the unselected maxima from the plan was not attempted. Since such statements [share a reservation](reservations.md), 200 sessions with `format` wait for up to 10 s
+Since such statements [share a reservation](reservations.md), 200 sessions with `format` wait for up to 10 s
 instead of 15 s. Those with 57 maxima still time out.
 
 **Test.** `SeveralMaximaFoldTest`. `ContendedWriteProgressTest.writesThatReadViewWithManyMaximaCommitBesideWriters` may still fail.
+
+## Unused maxima
+
+The planner already removed an unused left join of a primary key. It now also removes one of the first row of each group, which is how a view reads each `min()` and `max()`. A statement
+thus reads, carries and conflicts on only the maxima that it uses. The system test used one of its seven, so it now uses all of them, and still shows what is open.
+`SeveralMaximaFoldTest.writeReadsOnlyTheMaximaOfAViewThatItUses` needs two attempts without this change.

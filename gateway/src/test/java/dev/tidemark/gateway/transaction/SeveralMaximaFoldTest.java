@@ -96,6 +96,32 @@ class SeveralMaximaFoldTest {
         platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
     }
 
+    @Test
+    void writeReadsOnlyTheMaximaOfAViewThatItUses() {
+        SimulatedPlatform platform = new SimulatedPlatform(1);
+        SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+        SimulatedClient reporter =
+                new SimulatedClient("reporter", platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory());
+        SimulatedClient writer =
+                new SimulatedClient("writer", platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory());
+        platform.runInBackground(() -> {
+            createTables(writer, 2_000);
+            writer.executeDdl("ALTER TABLE prices ADD COLUMN region int DEFAULT 7");
+            writer.executeDdl("CREATE MATERIALIZED VIEW maxima AS"
+                    + " SELECT region, max(bid) AS bid, max(ask) AS ask FROM prices GROUP BY region");
+            reporter.connect();
+            Transaction transaction =
+                    reporter.runInteractively("INSERT INTO reports SELECT region, bid, 0 FROM maxima");
+            // No carried row would show the new maximum of ask.
+            writer.executeWrite("UPDATE prices SET ask = 0 WHERE id > 1900");
+
+            assertThat(reporter.commitInteractively(transaction).statistics().attemptCount())
+                    .isOne();
+            assertReport(writer, 7, 1_999, 0);
+        });
+        platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
+    }
+
     private static void createTables(SimulatedClient owner, int rowCount) {
         owner.executeDdl("CREATE TABLE prices (id int PRIMARY KEY, bid int, ask int)");
         owner.executeDdl("CREATE TABLE reports (id int PRIMARY KEY, bid int, ask int)");

@@ -188,7 +188,7 @@ final class PlanEmitter {
         if (costs.getStatistics().isEnabled()
                 && join.kind() == Plan.JoinKind.LEFT
                 && !neededIds.intersects(rightIds)
-                && matchesOnePrimaryKey(join)) {
+                && matchesOneTableRow(join)) {
             return emitRelation(join.left(), neededIds);
         }
         boolean hasLargeGroups = costs.hasLargeGroupsWithRanges(join);
@@ -236,10 +236,21 @@ final class PlanEmitter {
                 layout.bindings());
     }
 
-    private static boolean matchesOnePrimaryKey(Relation.Join join) {
-        return ScanSelection.match(join.right()) != null
+    /** The row is that of a primary key, or the first of a group, as for each min and max of a materialized view. */
+    private static boolean matchesOneTableRow(Relation.Join join) {
+        Relation rows = join.right();
+        while (rows instanceof Relation.Extend || (rows instanceof Relation.TopK topK && isLimitOfOne(topK))) {
+            rows = Relations.getInputs(rows).getFirst();
+        }
+        return ScanSelection.match(rows) != null
                 && RelationProperties.isUniqueOn(
                         join.right(), RelationProperties.findEquatedColumns(join.right(), join.conditions()));
+    }
+
+    private static boolean isLimitOfOne(Relation.TopK topK) {
+        return topK.offset() == null
+                && topK.limit() instanceof Expression.Constant limit
+                && Long.valueOf(1).equals(limit.value());
     }
 
     private Emitted emitAggregate(Relation.Aggregate aggregate, BitSet neededIds) {

@@ -113,7 +113,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
                 openConnections(150),
                 Duration.ofMillis(100),
                 index -> "UPDATE prices SET " + listColumns("price%d = 1000 * random()") + " WHERE id = " + index);
-        String insert = "INSERT INTO reports SELECT region, price0 FROM maxima";
+        String insert = "INSERT INTO reports SELECT region, greatest(" + listColumns("price%d") + ") FROM maxima";
         List<CompletableFuture<String>> outcomes = openConnections(200).stream()
                 .map(session -> CompletableFuture.supplyAsync(
                         () -> executeForOutcome(session, "SET statement_timeout = '10s'", insert, insert),
