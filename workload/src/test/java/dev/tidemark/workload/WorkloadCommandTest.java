@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.tidemark.workload.benchmark.CapacityCommand;
@@ -61,6 +62,18 @@ class WorkloadCommandTest {
         assertThat(report.violations()).isEmpty();
         // The schedules have 2 batches and 40 on average, whatever the speed of the server.
         assertThat(report.getLatency("burst", "ingest").count()).isBetween(15L, 80L);
+    }
+
+    @Test
+    void stepsScaleEachRateAndVerify() throws Exception {
+        assertThat(initFreight()).isZero();
+        FreightReport report = runFreight("--sweeps=0", "--correction-rate=100", "--steps=2:0:0,0:3:0", "--step-duration=1");
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.getLatency("step 1 at 2:0:0", "correction").count()).isGreaterThan(140);
+        assertThat(report.getLatency("step 1 at 2:0:0", "read").count()).isZero();
+        assertThat(report.getLatency("step 2 at 0:3:0", "read").count()).isGreaterThan(220);
+        assertThat(report.phases().get("step 2 at 0:3:0")).doesNotContainKeys("update_by_key", "pipeline_split", "ingest");
+        assertThatThrownBy(() -> runFreight("--steps=1:2")).hasMessageContaining("--steps must be");
     }
 
     @Test

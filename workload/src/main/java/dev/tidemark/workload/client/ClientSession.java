@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -23,6 +24,7 @@ public final class ClientSession implements AutoCloseable {
     private static final int FETCH_SIZE = 50_000;
     private static final int CONNECT_TIMEOUT_SECONDS = 3;
     private static final int LOGIN_TIMEOUT_SECONDS = 10;
+    private static final int LOGIN_ROUND_TRIP_COUNT = 6;
     private static final int MAX_OPEN_STATEMENT_COUNT = 16;
     private static final int MAX_OPEN_TEXT_LENGTH = 256;
 
@@ -30,6 +32,8 @@ public final class ClientSession implements AutoCloseable {
     private final Duration socketTimeout;
     private final List<String> setupStatements;
     private final ClientCounters counters;
+    private final HostTimeouts hostTimeouts;
+    private final Class<? extends SocketFactory> socketFactory;
     private final List<String> notices = new ArrayList<>();
 
     /** The first short, parameterized statements of {@link #connection}, by text. Preparing and closing one costs a tenth of a read. */
@@ -50,13 +54,17 @@ public final class ClientSession implements AutoCloseable {
             int hostIndex,
             Duration socketTimeout,
             List<String> setupStatements,
-            ClientCounters counters) {
+            ClientCounters counters,
+            HostTimeouts hostTimeouts,
+            Class<? extends SocketFactory> socketFactory) {
         this.url = url;
         this.initialHostIndex = hostIndex;
         this.hostIndex = hostIndex;
         this.socketTimeout = socketTimeout;
         this.setupStatements = setupStatements;
         this.counters = counters;
+        this.hostTimeouts = hostTimeouts;
+        this.socketFactory = socketFactory;
     }
 
     /** Returns the open connection, or tries each host once. A failure means that no statement was sent. */
@@ -65,11 +73,12 @@ public final class ClientSession implements AutoCloseable {
             failOver();
         }
         for (int attempt = 1; connection == null; attempt++) {
+            hostIndex = hostTimeouts.avoidSilentHosts(hostIndex);
             try {
                 connection = openConnection(
                         CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
             } catch (SQLException e) {
-                hostIndex++;
+                hostTimeouts.recordError(hostIndex++, e);
                 if (attempt >= url.jdbcUrls().size()) {
                     throw e;
                 }
@@ -86,11 +95,15 @@ public final class ClientSession implements AutoCloseable {
 
     private Connection openConnection(long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
         Properties properties = new Properties();
+        if (Thread.currentThread().isVirtual()) {
+            // With this, the driver logs in on a thread of its own. TLS and SCRAM would occupy a ClientLoop for milliseconds.
+            properties.setProperty("loginTimeout", String.valueOf(connectTimeoutSeconds + LOGIN_ROUND_TRIP_COUNT * loginTimeoutSeconds));
+        }
         properties.putAll(url.credentials());
         properties.setProperty("ApplicationName", "tidemark-workload");
         properties.setProperty("prepareThreshold", "2");
         properties.setProperty("tcpKeepAlive", "true");
-        properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
+        properties.setProperty("socketFactory", socketFactory.getName());
         properties.setProperty("connectTimeout", String.valueOf(connectTimeoutSeconds));
         properties.setProperty("socketTimeout", String.valueOf(loginTimeoutSeconds));
         Connection opened = DriverManager.getConnection(
@@ -131,6 +144,9 @@ public final class ClientSession implements AutoCloseable {
         bindParameters(statement, sql);
         try {
             return readResults(statement, statement.execute());
+        } catch (SQLException e) {
+            hostTimeouts.recordError(hostIndex, e);
+            throw e;
         } finally {
             for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
                 notices.add(String.valueOf(notice.getMessage()));

@@ -11,14 +11,18 @@ import jdk.net.ExtendedSocketOptions;
  * Creates the JDBC driver's sockets with prompt TCP keepalive probes. A gateway that loses power sends no reset, so without
  * them a session that waits for a response notices only at its socket timeout, however soon the cluster recovers.
  */
-public final class KeepAliveSocketFactory extends SocketFactory {
+public class KeepAliveSocketFactory extends SocketFactory {
     private static final int IDLE_SECONDS = 2;
     private static final int PROBE_INTERVAL_SECONDS = 1;
     private static final int PROBE_COUNT = 3;
 
+    Socket createPlainSocket() throws IOException {
+        return new Socket();
+    }
+
     @Override
     public Socket createSocket() throws IOException {
-        return new Socket()
+        return createPlainSocket()
                 .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, IDLE_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_INTERVAL_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, PROBE_COUNT);

@@ -3,7 +3,9 @@ package dev.tidemark.workload.freight;
 import dev.tidemark.workload.client.ClientCounters;
 import dev.tidemark.workload.client.Dialect;
 import dev.tidemark.workload.load.CpuUsage;
+import dev.tidemark.workload.load.LatencySummary;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +23,7 @@ record GeneratorResult(
         List<String> violations) {
     /** Combines {@code results}, which include this one. {@code recorder} holds the latencies of this generator. */
     FreightReport createReport(
-            List<GeneratorResult> results, LatencyRecorder recorder, Dialect dialect, Dataset dataset, int sessionCount)
+            List<GeneratorResult> results, LatencyRecorder recorder, Map<String, Map<String, LatencySummary>> steps, Dialect dialect, Dataset dataset, int sessionCount)
             throws IOException {
         Map<String, Long> violationCounts = new TreeMap<>();
         for (GeneratorResult result : results) {
@@ -30,11 +32,13 @@ record GeneratorResult(
             }
             result.violationCounts().forEach((check, count) -> violationCounts.merge(check, count, Long::sum));
         }
+        Map<String, Map<String, LatencySummary>> phases = new LinkedHashMap<>(steps);
+        phases.putAll(recorder.summarizePhases());
         return new FreightReport(
                 dialect,
                 dataset,
                 sessionCount,
-                recorder.summarizePhases(),
+                phases,
                 results.getFirst().sweeps(),
                 results.stream()
                         .map(GeneratorResult::counters)

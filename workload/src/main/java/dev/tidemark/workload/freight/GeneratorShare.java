@@ -48,8 +48,4 @@ record GeneratorShare(int index, int count) {
     long getNewId(long lastUsedId, long offset) {
         return lastUsedId + 1 + offset * count + index;
     }
-
-    int divideSessions(int sessionCount) {
-        return Math.ceilDiv(sessionCount, count);
-    }
 }

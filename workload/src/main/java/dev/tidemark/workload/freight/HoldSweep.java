@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -71,10 +72,12 @@ final class HoldSweep {
         SweepTracker tracker = new SweepTracker(dataset.getBackdatedHoldCount(), violations);
         OpenLoop writers = new OpenLoop(recorder, violations);
         double writerRate = 1000 / options.holdIntervalMillis;
+        ThreadFactory writerThreads = writers.startClientLoops(writerRate * writerClients.size());
         for (RetryingClient writerClient : writerClients) {
             RandomGenerator random = seeds.split();
             long startNanos = System.nanoTime() + (long) (random.nextDouble() * 1e9 / writerRate);
             writers.startSession(
+                    writerThreads,
                     writerClient,
                     ArrivalSchedule.createPeriodic(startNanos, writerRate),
                     () -> createHoldUpdate(tracker, random),

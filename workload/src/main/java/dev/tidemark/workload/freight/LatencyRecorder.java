@@ -97,6 +97,10 @@ final class LatencyRecorder {
         }
     }
 
+    void resetTotals() {
+        listTotals().forEach(Histogram::reset);
+    }
+
     private List<Histogram> listTotals() {
         return totals.values().stream()
                 .flatMap(kinds -> kinds.values().stream())

@@ -2,6 +2,7 @@ package dev.tidemark.workload.freight;
 
 import dev.tidemark.workload.client.ClientCounters;
 import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.LoopSocket;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CpuUsage;
@@ -38,11 +39,13 @@ public final class PeakMix implements AutoCloseable {
         options.scale = scale;
         options.sessionCount = sessionCount;
         options.readSessionCount = options.getSessionCount() * 4 / 5;
+        // The load level of each trial multiplies this rate.
+        options.correctionRate = 1.0;
         options.readsPerCorrection = READS_PER_CORRECTION;
         options.validateRanges();
         this.database = database;
         client = database.openBulkClient();
-        pool = new ClientPool(database, options.getSocketTimeout(database.getDialect()));
+        pool = new ClientPool(database, options.getSocketTimeout(database.getDialect()), LoopSocket.Factory.class);
         state = FreightState.readInitialState(
                 client, FreightSchema.readDataset(client), options.getShare(), violations);
         sessions = new FreightSessions(pool, state, options);
@@ -58,7 +61,7 @@ public final class PeakMix implements AutoCloseable {
         CpuUsage cpuUsage;
         long unsentCount;
         try {
-            sessions.startSessions(load, correctionRate, seeds);
+            sessions.startSessions(load, new LoadLevel("trial", correctionRate, 1, correctionRate, 1), seeds);
             cpuUsage = recorder.runSteadyPhase(warmup, duration, () -> {});
         } finally {
             recorder.startPhase(Phase.DRAIN, System.nanoTime());

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -36,6 +37,7 @@ final class ProgressReporter implements AutoCloseable {
     }
 
     void startReporting() {
+        System.err.println("The load starts at " + Instant.now());
         timer.scheduleAtFixedRate(this::reportInterval, 1, 1, TimeUnit.SECONDS);
     }
 

@@ -3,11 +3,13 @@ package dev.tidemark.workload.freight;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.workload.client.Database;
 import dev.tidemark.workload.client.ErrorClass;
+import dev.tidemark.workload.client.LoopSocket;
 import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.fault.ZoneOutage;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.CommonOptions;
 import dev.tidemark.workload.load.CpuUsage;
+import dev.tidemark.workload.load.LatencySummary;
 import dev.tidemark.workload.load.StaleCommitCheck;
 import dev.tidemark.workload.load.UrlOption;
 import dev.tidemark.workload.load.Violations;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -68,7 +71,7 @@ public final class RunFreightCommand implements Callable<Integer> {
         GeneratorShare share = options.getShare();
         try (RetryingClient client = database.openBulkClient();
                 GeneratorGroup generators = new GeneratorGroup(database, share, options.runName);
-                ClientPool pool = new ClientPool(database, options.getSocketTimeout(database.getDialect()))) {
+                ClientPool pool = new ClientPool(database, options.getSocketTimeout(database.getDialect()), LoopSocket.Factory.class)) {
             Dataset dataset = FreightSchema.readDataset(client);
             System.err.println("Reading the initial state and connecting");
             HoldSweep sweep = new HoldSweep(database, client, dataset, violations);
@@ -79,9 +82,11 @@ public final class RunFreightCommand implements Callable<Integer> {
             FreightState state = FreightState.readInitialState(client, dataset, share, violations);
             FreightSessions sessions = new FreightSessions(pool, state, options);
             List<RetryingClient> holdWriters = pool.openClients(runsSweeps ? options.getHoldWriterCount() : 0, false);
-            generators.exchangeValues("start", true, Boolean.class);
             List<FreightReport.SweepResult> sweeps = new ArrayList<>();
             SplittableRandom seeds = new SplittableRandom(common.seed + ((long) share.index() << Integer.SIZE));
+            Map<String, Map<String, LatencySummary>> steps = new LoadSteps(generators, sessions, violations)
+                    .runSteps(options.listSteps(), Duration.ofSeconds(options.stepSeconds), seeds);
+            generators.exchangeValues("start", true, Boolean.class);
             OpenLoop load = new OpenLoop(recorder, violations);
             long unsentCount = 0;
             CpuUsage cpuUsage;
@@ -93,7 +98,7 @@ public final class RunFreightCommand implements Callable<Integer> {
                     recorder.setPhaseListener(phase -> announcer.execute(() -> announcePhase(generators, phase)));
                 }
                 try {
-                    sessions.startSessions(load, options.getCorrectionRate(), seeds);
+                    sessions.startSessions(load, LoadLevel.FULL, seeds);
                     cpuUsage = recorder.runSteadyPhase(
                             Duration.ofSeconds(options.warmupSeconds),
                             Duration.ofSeconds(options.durationSeconds),
@@ -129,6 +134,7 @@ public final class RunFreightCommand implements Callable<Integer> {
             return own.createReport(
                     generators.exchangeValues("result", own, GeneratorResult.class),
                     recorder,
+                    steps,
                     database.getDialect(),
                     dataset,
                     options.getSessionCount());

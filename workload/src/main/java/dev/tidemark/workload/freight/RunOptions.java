@@ -34,6 +34,19 @@ final class RunOptions {
             description = "Unmeasured load before it (default: ${DEFAULT-VALUE}).")
     int warmupSeconds = 15;
 
+    @Option(
+            names = "--steps",
+            split = ",",
+            paramLabel = "FACTOR",
+            description = "Before the warm-up, measure at these multiples of all rates, or of CORRECTIONS:READS:INGEST.")
+    List<String> steps = List.of();
+
+    @Option(
+            names = "--step-duration",
+            paramLabel = "SECONDS",
+            description = "Measured time of a step, after a fifth of that to settle (default: ${DEFAULT-VALUE}).")
+    int stepSeconds = 15;
+
     @Option(names = "--sweeps", description = "Sweeps after the steady phase (default: ${DEFAULT-VALUE}).")
     int sweepCount = 1;
 
@@ -155,6 +168,8 @@ final class RunOptions {
                 burstRate == 0 || (burstRate > getIngestRate() && burstSeconds > 0),
                 "--burst-rate must exceed the ingest rate of %s, and --burst-duration must be positive",
                 getIngestRate());
+        checkArgument(
+                listSteps().isEmpty() || stepSeconds > 0, "--step-duration must be positive, but is %s", stepSeconds);
         checkArgument(getSessionCount() >= 4, "--sessions must be at least 4, but is %s", getSessionCount());
         checkArgument(getReadSessionCount() > 0, "--read-sessions must be positive, but is %s", getReadSessionCount());
         checkArgument(
@@ -166,6 +181,10 @@ final class RunOptions {
     /** PostgreSQL has no outcome look-up with which to resolve a timeout. */
     Duration getSocketTimeout(Dialect dialect) {
         return dialect == Dialect.TIDEMARK ? Duration.ofSeconds(socketTimeoutSeconds) : Database.BULK_TIMEOUT;
+    }
+
+    List<LoadLevel> listSteps() {
+        return steps.stream().map(LoadLevel::parseLevel).toList();
     }
 
     List<SweepKind> listSweeps() {

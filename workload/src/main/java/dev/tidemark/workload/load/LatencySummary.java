@@ -12,6 +12,9 @@ public record LatencySummary(
         double p99Millis,
         double p999Millis,
         double maxMillis) {
+    /** The width of the first column of {@link #formatRow}. */
+    public static final int LABEL_WIDTH = 20;
+
     /** Column headings that match {@link #formatRow}. */
     public static final String HEADER = "%-20s %10s %10s %9s %9s %9s %9s %9s"
             .formatted("", "count", "per s", "p50 ms", "p90 ms", "p99 ms", "p99.9 ms", "max ms");

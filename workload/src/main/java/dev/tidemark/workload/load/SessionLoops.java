@@ -1,9 +1,11 @@
 package dev.tidemark.workload.load;
 
+import dev.tidemark.workload.client.ClientLoop;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -39,7 +41,12 @@ public final class SessionLoops {
 
     /** Starts a session, whose thread owns {@code requests} and {@code random} until the sessions have ended. */
     public void startSession(ArrivalSchedule schedule, RandomGenerator random, Supplier<Request> requests) {
-        tasks.startTask(() -> {
+        startSession(TaskGroup.PLATFORM_THREADS, schedule, random, requests);
+    }
+
+    /** Starts a session on a thread from {@code threadFactory}. */
+    public void startSession(ThreadFactory threadFactory, ArrivalSchedule schedule, RandomGenerator random, Supplier<Request> requests) {
+        tasks.startTask(threadFactory, () -> {
             threads.add(Thread.currentThread());
             while (!tasks.hasFailed()) {
                 Request request = requests.get();
@@ -76,11 +83,10 @@ public final class SessionLoops {
     /** Returns false if the schedules end before {@code intendedNanos}. */
     private boolean sleepUntil(long intendedNanos) {
         while (intendedNanos <= endNanos) {
-            long remainingNanos = intendedNanos - System.nanoTime();
-            if (remainingNanos <= 0) {
+            if (intendedNanos <= System.nanoTime()) {
                 return true;
             }
-            LockSupport.parkNanos(remainingNanos);
+            ClientLoop.parkUntil(intendedNanos);
         }
         return false;
     }

@@ -1,0 +1,35 @@
+package dev.tidemark.workload.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HostTimeoutsTest {
+    private static final SQLException TIMEOUT = new SQLException("I/O error", new SocketTimeoutException());
+
+    @Test
+    void spreadsSessionsOverHostsWithoutTimeout() {
+        HostTimeouts timeouts = new HostTimeouts(4, Duration.ofHours(1));
+        timeouts.recordError(0, TIMEOUT);
+        timeouts.recordError(5, TIMEOUT);
+        timeouts.recordError(2, new SQLException("refused", new ConnectException()));
+        assertThat(timeouts.avoidSilentHosts(6)).isEqualTo(6);
+        assertThat(IntStream.range(0, 100).map(_ -> timeouts.avoidSilentHosts(1))).containsOnly(2, 3);
+
+        timeouts.recordError(2, TIMEOUT);
+        timeouts.recordError(3, TIMEOUT);
+        assertThat(timeouts.avoidSilentHosts(1)).isEqualTo(1);
+    }
+
+    @Test
+    void forgetsTimeoutAfterRetention() {
+        HostTimeouts timeouts = new HostTimeouts(2, Duration.ZERO);
+        timeouts.recordError(0, TIMEOUT);
+        assertThat(timeouts.avoidSilentHosts(0)).isZero();
+    }
+}
