@@ -73,5 +73,23 @@ saturated. `workload run capacity` at 1,200 corrections/s, alternating, used 1.2
 An ingest batch of 200 events took 1.2, 1.2 and 1.7 ms, or about a quarter of a core at 40,000 events/s, and is unchanged.
 
 Most of the cost is two sleeps per request, for the timer and the socket. The event loop shares one sleep of 50 µs among all requests, and is 2.4 times cheaper with the same driver,
-statements and checks. It is not merged: the prototype has no socket timeout, failover or TLS, uses a JDK-internal class, and adds its sleep to each latency, which needs a measurement on a quiet
-machine. [load-generator-prototypes.patch](load-generator-prototypes.patch) has the variants and the benchmark.
+statements and checks. [load-generator-prototypes.patch](load-generator-prototypes.patch) has the variants and the benchmark.
+
+## Event loops
+
+The prototype had no socket timeout, failover or TLS. `ClientLoop` runs virtual threads instead of its continuations, so that backoff, locks and the driver block as before, and `LoopSocket` sits
+below the JDK's TLS socket. Three choices:
+
+- **The loop polls, and never blocks in the selector.** A selector's timeout has a resolution of 1 ms, which would be part of every latency. Polling also spares the server's `send` the wake-up of a client thread, which had cost the gateways about one core of 22.
+- **Ingest and pipelines keep their threads.** A batch takes 1.2 ms to prepare, and nothing preempts it.
+- **The driver logs in on its own thread.** A zone's loss causes hundreds of logins on each loop.
+
+The cost: a loop gets one thread's share of an oversubscribed machine. At a load average of 190 on 32 cores, 28,000 requests/s used 1.6 and 1.7 cores instead of 3.1 and 3.1, but two loops fell behind, with a median of 0.4 to 1.4 s for reads
+against 40 ms. There is now a loop for every 10,000 requests/s instead of 15,000.
+
+## Several generators
+
+The trucks were dealt out by their id, so one of 12 generators had 1.5 times the average requests, and the most loaded network. `TruckShare` balances them on a sample of the keys.
+
+When a zone lost power, the longest correction took 4.2 s with a socket timeout of 2 s: closing a TLS socket waits for the timeout again. `LoopSocket` closes itself at a timeout. Each further dead host costs a connect timeout of 3 s, so
+sessions share which hosts have timed out. The first version of that never cleared an entry before 10 s, also for a healthy gateway that had been slow during the election. That is probably why one ended with 336 sessions and another with 1,035.

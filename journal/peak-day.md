@@ -10,3 +10,33 @@ One machine cannot send the peak day: the generator alone would take all of its 
 
 The smallest cluster that answers them has the target's 24 gateways and workers and 3 log replicas, because the fan-out and the leader's packets depend on that number, and 12 generators.
 A fifth of the rows loads in a fifth of the time, and changes none of the three.
+
+## First run: results
+
+The build was 29c0bd26, with 60 million shipments. The idle round trip was 1.2 to 1.5 ms, so R is 2 ms, and the goals are a p99 of 20 ms for corrections and 10 ms for reads.
+Each figure is one step of 12 s, as p50 / p99 in ms. Every run that reached its end verified; the last, for thread dumps, was cut short. Most machines had under 0.1 cores of steal, but one worker in each layout had 4.5. In the first layout it was replaced, except for the figures with an asterisk.
+
+| Fraction of the peak day | 24 gateways that are workers: correction | Read | 21 gateways and 12 workers: correction | Read |
+|---|---|---|---|---|
+| 0.02 | 7.2 / 15* | 4.2 / 14* | | |
+| 0.1 | 8.9 / 29 | 5.7 / 28 | 8.0 / 18 | 4.4 / 16 |
+| 0.25 | 13 / 55; 13 / 47; 13 / 44 | 9.5 / 55; 9.7 / 48; 10 / 46 | 10 / 26 | 6.2 / 26 |
+| 0.5 | 23 / 78; 23 / 80 | 20 / 82; 20 / 82 | 16 / 37; 15 / 87; 14 / 31 | 12 / 35; 12 / 88; 10 / 32 |
+| 0.75 | 32 / 1,540* | behind* | 19 / 51 | 15 / 53 |
+| 1 | 46 / 126 | behind | 27 / 193 | 30 / 1,004 |
+| Only the corrections; only the reads | 11 / 71* | 14 / 69* | | |
+
+The second layout has 9 more machines, and allowed each gateway 4 calls for read timestamps instead of 1. That setting alone, in the first layout at 0.1, gave 9.5 / 23 and 5.5 / 20.
+
+**The wrong guess was that the leader would be the limit.** At the full rate its sequencer thread was 50% busy, a log commit took 2.6 ms, and it moved 60 + 90 MB/s. No machine used more than 6.4 of its 8 cores.
+
+- **Packets.** A UDP echo between two idle machines took 1.2 / 3 ms up to 15,000 requests/s, 1.5 / 4 at 30,000, 2.4 / 5.5 at 60,000, and lost packets at 100,000. Under the workload every gateway and worker had 45,000 to 60,000 packets/s, and a ping between two took 3.5 to 4.4 ms, and 9 to 11 ms at the 98th percentile.
+  At the full rate the generators' own round trip was 7 ms.
+- **Fan-out.** The peak day made 670,000 calls/s to 24 workers. A read of a count view asks every group, and had a p99 of 46 ms where a read by key had 26.
+- **Event loops.** A node with 8 cores had 3, and the busiest was 60 to 92% busy. On a gateway that is also a worker, the watchdog replaced a loop's carrier 1,013 times in 11 s, against 30 times on a dedicated gateway.
+- **Read timestamps.** In thread dumps of gateways, 45% of the active sessions waited for a timestamp, 31% for workers and 12% for a commit. One of 28 dumps with `jcmd Thread.dump_to_file` crashed its JVM.
+- **Stalls of seconds** looked like starvation in the server. The per-second latencies show that each hit one generator at a time, probably while its heap grew. `peak-day` now fixes and touches that heap.
+
+The leader's zone was cut off and lost power at 50,000 corrections/s, 100,000 reads/s and 400,000 events/s, in the first layout. Nothing was lost. The election took 0.6 s, the corrections' backlog was gone after 6 s, and that of ingest after 14 s.
+The longest correction took 9.7 s, [in the client's timeouts](load-generator.md#several-generators). The nodes took 15 to 29 s to start and about 10 s to replay a minute of log. Sessions do not return to restarted gateways, so the rest of that run had 16:
+a burst of 1,000,000 events/s reached 850,000, and a sweep took 1.5 s.

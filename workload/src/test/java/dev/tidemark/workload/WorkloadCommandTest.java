@@ -67,12 +67,16 @@ class WorkloadCommandTest {
     @Test
     void stepsScaleEachRateAndVerify() throws Exception {
         assertThat(initFreight()).isZero();
-        FreightReport report = runFreight("--sweeps=0", "--correction-rate=100", "--steps=2:0:0,0:3:0", "--step-duration=1");
+        FreightReport report =
+                runFreight("--sweeps=0", "--correction-rate=100", "--steps=2:0:0,0:3:0,probe:1", "--step-duration=1");
         assertThat(report.violations()).isEmpty();
         assertThat(report.getLatency("step 1 at 2:0:0", "correction").count()).isGreaterThan(140);
         assertThat(report.getLatency("step 1 at 2:0:0", "read").count()).isZero();
         assertThat(report.getLatency("step 2 at 0:3:0", "read").count()).isGreaterThan(220);
-        assertThat(report.phases().get("step 2 at 0:3:0")).doesNotContainKeys("update_by_key", "pipeline_split", "ingest");
+        assertThat(report.phases().get("step 2 at 0:3:0"))
+                .doesNotContainKeys("update_by_key", "pipeline_split", "ingest");
+        assertThat(report.getLatency("step 3 at probe:1", "probe").count()).isGreaterThan(140);
+        assertThat(report.phases().get("step 3 at probe:1")).containsOnlyKeys("correction", "read", "probe");
         assertThatThrownBy(() -> runFreight("--steps=1:2")).hasMessageContaining("--steps must be");
     }
 
@@ -182,10 +186,11 @@ class WorkloadCommandTest {
                             .count());
         });
 
+        // This is the hottest truck, which belongs to the last generator.
         plantTrigger(
-                "skip_second_generator",
+                "skip_last_generator",
                 "UPDATE ON shipments",
-                "IF OLD.truck_id % 3 = 1 THEN NEW.version = OLD.version; END IF; RETURN NEW");
+                "IF OLD.truck_id = 1262 THEN NEW.version = OLD.version; END IF; RETURN NEW");
         assertThat(runGenerators("faulty", "--sweeps=0"))
                 .allSatisfy(report -> assertThat(report.violationCounts()).containsKey("final_version"));
     }

@@ -64,7 +64,8 @@ public final class ClientLoop implements ThreadFactory, AutoCloseable {
     /** Waits until {@code channel} may be ready for {@code operation}, or until {@code deadlineNanos}. Any thread may call this. */
     static void awaitChannel(SocketChannel channel, int operation, long deadlineNanos) throws IOException {
         if (CURRENT.get() instanceof ClientLoop loop) {
-            SelectionKey key = channel.register(loop.selector, operation, new Sleeper(Thread.currentThread(), deadlineNanos));
+            SelectionKey key =
+                    channel.register(loop.selector, operation, new Sleeper(Thread.currentThread(), deadlineNanos));
             LockSupport.park();
             key.attach(null);
         } else {
@@ -138,7 +139,8 @@ public final class ClientLoop implements ThreadFactory, AutoCloseable {
             constructor.setAccessible(true);
             return (Thread.Builder) constructor.newInstance(scheduler);
         } catch (ReflectiveOperationException | InaccessibleObjectException e) {
-            throw new IllegalStateException("the workload needs JDK 25 with --add-opens=java.base/java.lang=ALL-UNNAMED", e);
+            throw new IllegalStateException(
+                    "the workload needs JDK 25 with --add-opens=java.base/java.lang=ALL-UNNAMED", e);
         }
     }
 }

@@ -96,8 +96,11 @@ public final class ClientSession implements AutoCloseable {
     private Connection openConnection(long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
         Properties properties = new Properties();
         if (Thread.currentThread().isVirtual()) {
-            // With this, the driver logs in on a thread of its own. TLS and SCRAM would occupy a ClientLoop for milliseconds.
-            properties.setProperty("loginTimeout", String.valueOf(connectTimeoutSeconds + LOGIN_ROUND_TRIP_COUNT * loginTimeoutSeconds));
+            // With this, the driver logs in on a thread of its own. TLS and SCRAM would occupy a ClientLoop for
+            // milliseconds.
+            properties.setProperty(
+                    "loginTimeout",
+                    String.valueOf(connectTimeoutSeconds + LOGIN_ROUND_TRIP_COUNT * loginTimeoutSeconds));
         }
         properties.putAll(url.credentials());
         properties.setProperty("ApplicationName", "tidemark-workload");
@@ -143,7 +146,9 @@ public final class ClientSession implements AutoCloseable {
     private List<ClientResult> executeStatement(PreparedStatement statement, Sql sql) throws SQLException {
         bindParameters(statement, sql);
         try {
-            return readResults(statement, statement.execute());
+            boolean hasRows = statement.execute();
+            hostTimeouts.recordResponse(hostIndex);
+            return readResults(statement, hasRows);
         } catch (SQLException e) {
             hostTimeouts.recordError(hostIndex, e);
             throw e;

@@ -45,13 +45,25 @@ public final class Database {
     public ClientSession openSession(Duration socketTimeout, List<String> setupStatements) {
         // The history checker directs these sessions at hosts with faults, so they avoid none.
         return createSession(
-                socketTimeout, setupStatements, new HostTimeouts(url.jdbcUrls().size(), Duration.ZERO), KeepAliveSocketFactory.class);
+                socketTimeout,
+                setupStatements,
+                new HostTimeouts(url.jdbcUrls().size(), Duration.ZERO),
+                KeepAliveSocketFactory.class);
     }
 
     private ClientSession createSession(
-            Duration socketTimeout, List<String> setupStatements, HostTimeouts hostTimeouts, Class<? extends SocketFactory> socketFactory) {
+            Duration socketTimeout,
+            List<String> setupStatements,
+            HostTimeouts hostTimeouts,
+            Class<? extends SocketFactory> socketFactory) {
         return new ClientSession(
-                url, nextHostIndex.getAndIncrement(), socketTimeout, setupStatements, counters, hostTimeouts, socketFactory);
+                url,
+                nextHostIndex.getAndIncrement(),
+                socketTimeout,
+                setupStatements,
+                counters,
+                hostTimeouts,
+                socketFactory);
     }
 
     /** Creates a retrying client. In atomic mode each pipeline is one transaction, as it always is on PostgreSQL. */
@@ -60,11 +72,13 @@ public final class Database {
     }
 
     /** Creates such a client with the sockets of {@code socketFactory}. */
-    public RetryingClient openClient(Duration socketTimeout, boolean atomicMode, Class<? extends SocketFactory> socketFactory) {
+    public RetryingClient openClient(
+            Duration socketTimeout, boolean atomicMode, Class<? extends SocketFactory> socketFactory) {
         List<String> setup = atomicMode && dialect == Dialect.TIDEMARK
                 ? List.of("SET tidemark.pipeline_mode = 'atomic'")
                 : List.of();
-        return new RetryingClient(createSession(socketTimeout, setup, clientTimeouts, socketFactory), dialect, counters);
+        return new RetryingClient(
+                createSession(socketTimeout, setup, clientTimeouts, socketFactory), dialect, counters);
     }
 
     /** Creates a retrying client for loads, DDL and full scans. */

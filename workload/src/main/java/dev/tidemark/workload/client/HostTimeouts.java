@@ -30,13 +30,23 @@ final class HostTimeouts {
         }
     }
 
+    /** A host that answers was only slow. Avoiding it would overload the others. */
+    void recordResponse(int hostIndex) {
+        if (!timeoutNanosByHost.isEmpty()) {
+            timeoutNanosByHost.remove(hostIndex % hostCount);
+        }
+    }
+
     /** Returns {@code hostIndex}, unless its host has a recent timeout and others have none: then one of those, at random. */
     int avoidSilentHosts(int hostIndex) {
         if (!isSilent(hostIndex % hostCount)) {
             return hostIndex;
         }
-        int[] others = IntStream.range(0, hostCount).filter(index -> !isSilent(index)).toArray();
-        return others.length == 0 ? hostIndex : others[ThreadLocalRandom.current().nextInt(others.length)];
+        int[] others =
+                IntStream.range(0, hostCount).filter(index -> !isSilent(index)).toArray();
+        return others.length == 0
+                ? hostIndex
+                : others[ThreadLocalRandom.current().nextInt(others.length)];
     }
 
     private boolean isSilent(int hostIndex) {

@@ -145,7 +145,8 @@ public final class LoopSocket extends SocketImpl {
     }
 
     private long computeDeadlineNanos() {
-        return System.nanoTime() + (timeoutMillis == 0 ? NO_TIMEOUT_NANOS : TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+        return System.nanoTime()
+                + (timeoutMillis == 0 ? NO_TIMEOUT_NANOS : TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     }
 
     private void checkDeadline(long deadlineNanos) throws IOException {

@@ -29,7 +29,7 @@ final class Corrections implements RequestSource {
         this.state = state;
         this.dataset = state.dataset();
         this.random = random;
-        this.keys = state.share().createKeys(dataset, random);
+        this.keys = state.trucks().createKeys(random);
     }
 
     @Override

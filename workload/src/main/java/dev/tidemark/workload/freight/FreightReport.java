@@ -55,7 +55,9 @@ public record FreightReport(
                 sessions);
         phases.forEach((phase, summaries) -> {
             if (!phase.equals(Phase.BEFORE_SWEEP.getLabel())) {
-                output.printf("%n%s%s%n", phase, LatencySummary.HEADER.substring(Math.min(phase.length(), LatencySummary.LABEL_WIDTH)));
+                output.printf(
+                        "%n%s%s%n",
+                        phase, LatencySummary.HEADER.substring(Math.min(phase.length(), LatencySummary.LABEL_WIDTH)));
                 summaries.forEach((kind, summary) -> output.println(summary.formatRow("  " + kind)));
             }
         });

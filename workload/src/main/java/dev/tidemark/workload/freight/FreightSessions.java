@@ -1,6 +1,7 @@
 package dev.tidemark.workload.freight;
 
 import dev.tidemark.workload.client.RetryingClient;
+import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.load.ArrivalSchedule;
 import dev.tidemark.workload.load.ClientPool;
 import dev.tidemark.workload.load.TaskGroup;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The connections of one generator for corrections, pipelines, reads, ingest and expiry. They can run several loads in turn. */
 final class FreightSessions {
     private static final double EXPIRIES_PER_SECOND = 4;
+    private static final RequestSource.Request PROBE =
+            new RequestSource.Request(RequestKind.PROBE, client -> client.read(Sql.of("SELECT 1")));
 
     private final FreightState state;
     private final boolean runsExpiry;
@@ -31,12 +34,14 @@ final class FreightSessions {
 
     /** Sessions that share a Poisson schedule, whose rate is a function of the load level. {@code sources} creates the request source of each. */
     private record SessionGroup(
-            List<RetryingClient> clients, ToDoubleFunction<LoadLevel> rate, Function<RandomGenerator, RequestSource> sources) {}
+            List<RetryingClient> clients,
+            ToDoubleFunction<LoadLevel> rate,
+            Function<RandomGenerator, RequestSource> sources) {}
 
     FreightSessions(ClientPool pool, FreightState state, RunOptions options) throws SQLException {
         this.state = state;
         GeneratorShare share = state.share();
-        double fraction = share.estimateZipfFraction(state.dataset());
+        double fraction = state.trucks().requestFraction();
         int pipelineSessionCount = options.getSessionCountPerPipelineKind();
         shortRequestGroups.add(new SessionGroup(
                 pool.openClients(divideSessions(options.getSessionCount() - 3 * pipelineSessionCount, fraction), false),
@@ -44,7 +49,8 @@ final class FreightSessions {
                 random -> new Corrections(state, random)));
         for (RequestKind kind : EnumSet.range(RequestKind.PIPELINE_BLIND, RequestKind.PIPELINE_ATOMIC)) {
             longRequestGroups.add(new SessionGroup(
-                    pool.openClients(divideSessions(pipelineSessionCount, fraction), kind == RequestKind.PIPELINE_ATOMIC),
+                    pool.openClients(
+                            divideSessions(pipelineSessionCount, fraction), kind == RequestKind.PIPELINE_ATOMIC),
                     level -> level.pipelines() * fraction * options.getPipelineRate() / 3,
                     random -> new Pipelines(state, random, kind)));
         }
@@ -68,8 +74,15 @@ final class FreightSessions {
     private SessionGroup openIngestGroup(ClientPool pool, RunOptions options, double eventsPerSecond)
             throws SQLException {
         return new SessionGroup(
-                pool.openClients(divideSessions(options.getIngestSessionCount(eventsPerSecond), 1.0 / state.share().count()), false),
-                level -> level.ingest() * eventsPerSecond / options.ingestBatchSize / state.share().count(),
+                pool.openClients(
+                        divideSessions(
+                                options.getIngestSessionCount(eventsPerSecond),
+                                1.0 / state.share().count()),
+                        false),
+                level -> level.ingest()
+                        * eventsPerSecond
+                        / options.ingestBatchSize
+                        / state.share().count(),
                 random -> new Ingest(state, random, options.ingestBatchSize));
     }
 
@@ -78,22 +91,28 @@ final class FreightSessions {
         startGroup(Objects.requireNonNull(burstGroup), TaskGroup.PLATFORM_THREADS, load, LoadLevel.FULL, seeds);
     }
 
-    private static void startGroup(SessionGroup group, ThreadFactory threads, OpenLoop load, LoadLevel level, SplittableRandom seeds) {
+    private static void startGroup(
+            SessionGroup group, ThreadFactory threads, OpenLoop load, LoadLevel level, SplittableRandom seeds) {
         double ratePerSecond = group.rate.applyAsDouble(level);
         if (ratePerSecond > 0) {
             ArrivalSchedule schedule = ArrivalSchedule.createPoisson(System.nanoTime(), ratePerSecond);
             for (RetryingClient client : group.clients) {
                 RandomGenerator random = seeds.split();
-                load.startSession(threads, client, schedule, group.sources.apply(random), random);
+                load.startSession(
+                        threads, client, schedule, level.isProbe() ? () -> PROBE : group.sources.apply(random), random);
             }
         }
     }
 
     /** The previous load must have stopped. */
     void startSessions(OpenLoop load, LoadLevel level, SplittableRandom seeds) {
-        ThreadFactory loopThreads = load.startClientLoops(
-                shortRequestGroups.stream().mapToDouble(group -> group.rate.applyAsDouble(level)).sum());
+        ThreadFactory loopThreads = load.startClientLoops(shortRequestGroups.stream()
+                .mapToDouble(group -> group.rate.applyAsDouble(level))
+                .sum());
         shortRequestGroups.forEach(group -> startGroup(group, loopThreads, load, level, seeds));
+        if (level.isProbe()) {
+            return;
+        }
         longRequestGroups.forEach(group -> startGroup(group, TaskGroup.PLATFORM_THREADS, load, level, seeds));
         if (runsExpiry) {
             load.startSession(

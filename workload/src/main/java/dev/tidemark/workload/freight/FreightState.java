@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that all sessions of a run share. */
 record FreightState(
-        Dataset dataset, GeneratorShare share, VersionTracker versions, TableTracker tables, Violations violations) {
+        Dataset dataset,
+        GeneratorShare share,
+        TruckShare trucks,
+        VersionTracker versions,
+        TableTracker tables,
+        Violations violations) {
     private static final Sql CHANGED_VERSIONS = Sql.of("SELECT id, version FROM shipments WHERE version <> 0");
     private static final String JOIN_VIEW = "held_shipments";
     private static final long MAX_SAMPLED_ID = 200_000;
@@ -26,6 +31,7 @@ record FreightState(
         return new FreightState(
                 dataset,
                 share,
+                TruckShare.assignTrucks(dataset, share),
                 versions,
                 new TableTracker(dataset, share, TableTracker.Totals.readTotals(client, dataset)),
                 violations);
@@ -49,7 +55,7 @@ record FreightState(
     void checkFinalState(RetryingClient client, List<TableTracker.Changes> changes) throws SQLException {
         int[] storedVersions = new int[dataset.shipmentCount() + 1];
         client.streamRows(CHANGED_VERSIONS, row -> storedVersions[row.getInt(1)] = row.getInt(2));
-        versions.checkFinalVersions(storedVersions, id -> share.ownsShipment(dataset, id));
+        versions.checkFinalVersions(storedVersions, trucks::ownsShipment);
         tables.checkOrders(tables.readOrders(client), violations);
         if (!share.isFirst()) {
             return;

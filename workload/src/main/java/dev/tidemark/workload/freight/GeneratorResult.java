@@ -23,7 +23,12 @@ record GeneratorResult(
         List<String> violations) {
     /** Combines {@code results}, which include this one. {@code recorder} holds the latencies of this generator. */
     FreightReport createReport(
-            List<GeneratorResult> results, LatencyRecorder recorder, Map<String, Map<String, LatencySummary>> steps, Dialect dialect, Dataset dataset, int sessionCount)
+            List<GeneratorResult> results,
+            LatencyRecorder recorder,
+            Map<String, Map<String, LatencySummary>> steps,
+            Dialect dialect,
+            Dataset dataset,
+            int sessionCount)
             throws IOException {
         Map<String, Long> violationCounts = new TreeMap<>();
         for (GeneratorResult result : results) {

@@ -52,7 +52,7 @@ final class Ingest implements RequestSource {
         int upsertCount = batchSize / 10;
         int holdCount = batchSize / 100;
         int[] upsertIds = random.ints(1, dataset.shipmentCount() + 1)
-                .filter(id -> state.share().ownsShipment(dataset, id))
+                .filter(id -> state.trucks().ownsShipment(id))
                 .distinct()
                 .limit(upsertCount)
                 .sorted()

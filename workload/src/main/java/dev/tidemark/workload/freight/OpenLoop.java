@@ -21,8 +21,8 @@ final class OpenLoop {
     /** How long after {@link #stopSessions} a backlog is still sent. A dropped request counts with the time that it had waited. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
-    /** At this rate a loop is about half busy, so that requests rarely queue in it. */
-    private static final double REQUESTS_PER_SECOND_PER_LOOP = 15_000;
+    /** At this rate a loop is under half busy, so that requests rarely queue in it. */
+    private static final double REQUESTS_PER_SECOND_PER_LOOP = 10_000;
 
     private final List<ClientLoop> loops = new ArrayList<>();
     private final SessionLoops sessions = new SessionLoops(Long.MAX_VALUE, DRAIN_TIMEOUT);
@@ -37,15 +37,23 @@ final class OpenLoop {
     /** Starts enough loops for {@code requestsPerSecond} short requests, and returns a factory that uses them in turn. */
     ThreadFactory startClientLoops(double requestsPerSecond) {
         int loopCount = Math.clamp(
-                (long) Math.ceil(requestsPerSecond / REQUESTS_PER_SECOND_PER_LOOP), 1, Runtime.getRuntime().availableProcessors());
-        List<ClientLoop> started = Stream.generate(ClientLoop::new).limit(loopCount).toList();
+                (long) Math.ceil(requestsPerSecond / REQUESTS_PER_SECOND_PER_LOOP),
+                1,
+                Runtime.getRuntime().availableProcessors());
+        List<ClientLoop> started =
+                Stream.generate(ClientLoop::new).limit(loopCount).toList();
         loops.addAll(started);
         Iterator<ClientLoop> cycle = Iterators.cycle(started);
         return task -> cycle.next().newThread(task);
     }
 
     /** Starts a session, which owns {@code client} and {@code random} until the sessions are stopped. */
-    void startSession(ThreadFactory threadFactory, RetryingClient client, ArrivalSchedule schedule, RequestSource source, RandomGenerator random) {
+    void startSession(
+            ThreadFactory threadFactory,
+            RetryingClient client,
+            ArrivalSchedule schedule,
+            RequestSource source,
+            RandomGenerator random) {
         sessions.startSession(threadFactory, schedule, random, () -> {
             RequestSource.Request request = source.createRequest();
             return new SessionLoops.Request(

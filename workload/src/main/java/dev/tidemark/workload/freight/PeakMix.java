@@ -61,7 +61,7 @@ public final class PeakMix implements AutoCloseable {
         CpuUsage cpuUsage;
         long unsentCount;
         try {
-            sessions.startSessions(load, new LoadLevel("trial", correctionRate, 1, correctionRate, 1), seeds);
+            sessions.startSessions(load, new LoadLevel("trial", correctionRate, 1, correctionRate, 1, false), seeds);
             cpuUsage = recorder.runSteadyPhase(warmup, duration, () -> {});
         } finally {
             recorder.startPhase(Phase.DRAIN, System.nanoTime());

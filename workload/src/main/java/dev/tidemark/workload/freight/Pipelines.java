@@ -25,7 +25,7 @@ final class Pipelines implements RequestSource {
         this.state = state;
         this.random = random;
         this.kind = kind;
-        this.keys = state.share().createKeys(state.dataset(), random);
+        this.keys = state.trucks().createKeys(random);
     }
 
     @Override

@@ -18,7 +18,7 @@ final class Reads implements RequestSource {
     Reads(FreightState state, RandomGenerator random) {
         this.state = state;
         this.random = random;
-        this.keys = state.share().createKeys(state.dataset(), random);
+        this.keys = state.trucks().createKeys(random);
     }
 
     @Override

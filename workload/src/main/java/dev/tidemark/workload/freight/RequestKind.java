@@ -17,7 +17,8 @@ enum RequestKind {
     READ_VIEW,
     INGEST,
     EXPIRY,
-    HOLD_UPDATE;
+    HOLD_UPDATE,
+    PROBE;
 
     static final Set<RequestKind> CORRECTIONS =
             Sets.immutableEnumSet(UPDATE_BY_KEY, UPDATE_BY_INDEX, UPDATE_SUBQUERY, INSERT_SELECT);

@@ -71,7 +71,8 @@ public final class RunFreightCommand implements Callable<Integer> {
         GeneratorShare share = options.getShare();
         try (RetryingClient client = database.openBulkClient();
                 GeneratorGroup generators = new GeneratorGroup(database, share, options.runName);
-                ClientPool pool = new ClientPool(database, options.getSocketTimeout(database.getDialect()), LoopSocket.Factory.class)) {
+                ClientPool pool = new ClientPool(
+                        database, options.getSocketTimeout(database.getDialect()), LoopSocket.Factory.class)) {
             Dataset dataset = FreightSchema.readDataset(client);
             System.err.println("Reading the initial state and connecting");
             HoldSweep sweep = new HoldSweep(database, client, dataset, violations);

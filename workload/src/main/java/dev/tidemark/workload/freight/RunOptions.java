@@ -38,7 +38,8 @@ final class RunOptions {
             names = "--steps",
             split = ",",
             paramLabel = "FACTOR",
-            description = "Before the warm-up, measure at these multiples of all rates, or of CORRECTIONS:READS:INGEST.")
+            description =
+                    "Before the warm-up, measure at these multiples of all rates, or of CORRECTIONS:READS:INGEST. With probe:FACTOR, only SELECT 1 is sent, in place of each correction and read.")
     List<String> steps = List.of();
 
     @Option(

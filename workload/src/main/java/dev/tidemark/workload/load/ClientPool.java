@@ -32,7 +32,8 @@ public final class ClientPool implements AutoCloseable {
 
     /** Returns {@code count} new clients, each already connected. */
     public List<RetryingClient> openClients(int count, boolean atomicMode) throws SQLException {
-        List<RetryingClient> opened = Stream.generate(() -> database.openClient(socketTimeout, atomicMode, socketFactory))
+        List<RetryingClient> opened = Stream.generate(
+                        () -> database.openClient(socketTimeout, atomicMode, socketFactory))
                 .limit(count)
                 .toList();
         clients.addAll(opened);

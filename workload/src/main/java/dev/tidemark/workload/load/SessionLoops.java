@@ -45,7 +45,8 @@ public final class SessionLoops {
     }
 
     /** Starts a session on a thread from {@code threadFactory}. */
-    public void startSession(ThreadFactory threadFactory, ArrivalSchedule schedule, RandomGenerator random, Supplier<Request> requests) {
+    public void startSession(
+            ThreadFactory threadFactory, ArrivalSchedule schedule, RandomGenerator random, Supplier<Request> requests) {
         tasks.startTask(threadFactory, () -> {
             threads.add(Thread.currentThread());
             while (!tasks.hasFailed()) {

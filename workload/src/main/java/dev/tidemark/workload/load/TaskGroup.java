@@ -15,7 +15,8 @@ public final class TaskGroup {
      * The kernel wakes these directly for a timer or a socket, while a virtual thread of the JDK's scheduler would need a second
      * wake-up and then queue behind others, which counts as the server's latency.
      */
-    public static final ThreadFactory PLATFORM_THREADS = Thread.ofPlatform().name("task").daemon().factory();
+    public static final ThreadFactory PLATFORM_THREADS =
+            Thread.ofPlatform().name("task").daemon().factory();
 
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();

@@ -38,7 +38,8 @@ class ClientLoopTest {
                     tasks.startTask(threads, () -> {
                         for (int request = 0; request < 20; request++) {
                             String value = (random.nextLong() + ",").repeat(1 << random.nextInt(20));
-                            assertThat(client.read(Sql.of("SELECT ?::text", value)).rows())
+                            assertThat(client.read(Sql.of("SELECT ?::text", value))
+                                            .rows())
                                     .isEqualTo(List.of(List.of(value)));
                         }
                     });
@@ -53,12 +54,13 @@ class ClientLoopTest {
     @Test
     void timesOutAndReconnectsOnLoop() throws SQLException {
         try (ClientLoop loop = new ClientLoop();
-                RetryingClient client =
-                        POSTGRES.connectToDatabase().openClient(Duration.ofSeconds(1), false, LoopSocket.Factory.class)) {
+                RetryingClient client = POSTGRES.connectToDatabase()
+                        .openClient(Duration.ofSeconds(1), false, LoopSocket.Factory.class)) {
             TaskGroup tasks = new TaskGroup();
             tasks.startTask(loop, () -> {
                 assertThatThrownBy(() -> client.sendWithoutRequestId(Sql.of("SELECT pg_sleep(20)"), true))
-                        .satisfies(error -> assertThat(Throwables.getRootCause(error)).isInstanceOf(SocketTimeoutException.class));
+                        .satisfies(error ->
+                                assertThat(Throwables.getRootCause(error)).isInstanceOf(SocketTimeoutException.class));
                 assertThat(client.read(Sql.of("SELECT 7")).getLong(0)).isEqualTo(7);
             });
             tasks.awaitTasks();

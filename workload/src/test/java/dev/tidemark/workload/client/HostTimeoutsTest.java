@@ -19,11 +19,14 @@ class HostTimeoutsTest {
         timeouts.recordError(5, TIMEOUT);
         timeouts.recordError(2, new SQLException("refused", new ConnectException()));
         assertThat(timeouts.avoidSilentHosts(6)).isEqualTo(6);
-        assertThat(IntStream.range(0, 100).map(_ -> timeouts.avoidSilentHosts(1))).containsOnly(2, 3);
+        assertThat(IntStream.range(0, 100).map(_ -> timeouts.avoidSilentHosts(1)))
+                .containsOnly(2, 3);
 
         timeouts.recordError(2, TIMEOUT);
         timeouts.recordError(3, TIMEOUT);
         assertThat(timeouts.avoidSilentHosts(1)).isEqualTo(1);
+        timeouts.recordResponse(7);
+        assertThat(timeouts.avoidSilentHosts(1)).isEqualTo(3);
     }
 
     @Test

@@ -25,7 +25,11 @@ class OpenLoopTest {
             remainingRequests.countDown();
         });
         loop.startSession(
-                loop.startClientLoops(100), null, ArrivalSchedule.createPeriodic(System.nanoTime(), 100), source, new SplittableRandom(1));
+                loop.startClientLoops(100),
+                null,
+                ArrivalSchedule.createPeriodic(System.nanoTime(), 100),
+                source,
+                new SplittableRandom(1));
         Uninterruptibles.awaitUninterruptibly(remainingRequests);
         assertThat(loop.stopSessions()).isZero();
         assertThat(recorder.summarizeInterval(1).get(LatencyRecorder.CORRECTION).p90Millis())
