@@ -30,5 +30,7 @@ enum Feature {
     /** DDL follows blind writes in a pipeline, runs inside BEGIN, and changes the table of an open transaction. */
     DDL_IN_TRANSACTION,
     /** Views are read under random predicates, and then without them. */
-    VIEW_PREDICATE
+    VIEW_PREDICATE,
+    /** Writes to tables with foreign keys, whose checks and cascades race. */
+    FOREIGN_KEY
 }

@@ -17,6 +17,7 @@ final class HistorySchema {
     /** With its payload, half of {@code history_bulk} exceeds the size at which a change set is staged. */
     static final int BULK_ROW_COUNT = 20_000;
 
+    /** A parent precedes its children. */
     static final List<Relation> TABLES = List.of(
             new Relation(
                     "history_accounts",
@@ -34,6 +35,14 @@ final class HistorySchema {
                     CopyStatements.TABLE_NAME,
                     "account_id bigint NOT NULL, amount bigint NOT NULL, payload text NOT NULL"),
             new Relation("history_batches", "id bigint PRIMARY KEY, amount bigint NOT NULL, payload text"),
+            new Relation("history_routes", "id bigint PRIMARY KEY, distance bigint NOT NULL"),
+            new Relation(
+                    "history_stops",
+                    "id bigint PRIMARY KEY, route_id bigint NOT NULL REFERENCES history_routes ON DELETE CASCADE ON UPDATE CASCADE"),
+            new Relation(
+                    "history_visits",
+                    "id bigint PRIMARY KEY, stop_id bigint REFERENCES history_stops ON DELETE SET NULL"),
+            new Relation("history_permits", "route_id bigint NOT NULL REFERENCES history_routes ON UPDATE CASCADE"),
             new Relation("history_numbers", "n bigint PRIMARY KEY"));
 
     static final List<Relation> VIEWS = List.of(
@@ -101,6 +110,7 @@ final class HistorySchema {
             "CREATE INDEX history_audit_account ON history_audit (account_id)",
             "CREATE INDEX history_bulk_account ON history_bulk (account_id)",
             "CREATE INDEX history_batches_amount ON history_batches (amount)",
+            "CREATE INDEX history_stops_route ON history_stops (route_id)",
             "CREATE INDEX history_jobs_priority ON history_jobs (priority)");
 
     /**
@@ -133,10 +143,8 @@ final class HistorySchema {
     static List<String> getCreateStatements(String viewType) {
         List<String> statements = new ArrayList<>();
         Iterables.concat(TRANSIENT_VIEWS, VIEWS).forEach(view -> statements.add(view.formatDrop(viewType)));
-        for (Relation table : TABLES) {
-            statements.add(table.formatDrop("TABLE"));
-            statements.add("CREATE TABLE " + table.name + " (" + table.definition + ")");
-        }
+        TABLES.reversed().forEach(table -> statements.add(table.formatDrop("TABLE")));
+        TABLES.forEach(table -> statements.add("CREATE TABLE " + table.name + " (" + table.definition + ")"));
         statements.addAll(INDEXES);
         VIEWS.forEach(view -> statements.add(view.formatCreateView(viewType)));
         return statements;

@@ -39,6 +39,7 @@ final class ReferenceEngine implements AutoCloseable {
     ReferenceEngine() throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("jdbc.get_generated_keys", "false");
+        properties.setProperty("foreign_keys", "true");
         connection = DriverManager.getConnection("jdbc:sqlite::memory:", properties);
         try (Statement statement = connection.createStatement()) {
             for (String ddl : HistorySchema.getCreateStatements("VIEW")) {
@@ -138,6 +139,7 @@ final class ReferenceEngine implements AutoCloseable {
         }
         return switch (error.getResultCode()) {
             case SQLITE_CONSTRAINT_PRIMARYKEY, SQLITE_CONSTRAINT_UNIQUE -> "23505";
+            case SQLITE_CONSTRAINT_FOREIGNKEY -> "23503";
             case SQLITE_CONSTRAINT_NOTNULL -> "23502";
             case SQLITE_CONSTRAINT_CHECK -> "23514";
             // ALTER TABLE does not say which kind of constraint the existing rows violate.

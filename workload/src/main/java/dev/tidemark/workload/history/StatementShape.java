@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 record StatementShape(int weight, String text, List<String> parameterNames) {
     private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
     private static final int HOT_KEY_COUNT = 6;
+    private static final int ROUTE_COUNT = 4;
 
     /** A transaction with more changed rows is staged. */
     private static final int STAGING_ROW_COUNT = 8192;
@@ -50,6 +51,7 @@ record StatementShape(int weight, String text, List<String> parameterNames) {
             case "unusedFlag" -> random.nextLong(1000, 1L << 40);
             case "bulk" -> drawSkewedKey(HistorySchema.BULK_ROW_COUNT, random);
             case "dock" -> random.nextLong(HistorySchema.DOCK_COUNT) + 1;
+            case "route" -> random.nextLong(ROUTE_COUNT) + 1;
             case "batchSize" ->
                 random.nextBoolean() ? STAGING_ROW_COUNT + random.nextLong(-4, 5) : random.nextLong(10_000);
             case "code" -> random.nextLong(300);

@@ -68,7 +68,7 @@ class ReferenceEngineTest {
             checker.finishReplay();
         }
         assertThat(violations.getMessages()).isEmpty();
-        assertThat(sqlStates).containsExactly("23502", "23505", "23514", "42703");
+        assertThat(sqlStates).containsExactly("23502", "23503", "23505", "23514", "42703");
     }
 
     private HistoryEvent executeTransaction(HistoryConnection connection, List<Sql> statements) {
