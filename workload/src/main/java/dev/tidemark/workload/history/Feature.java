@@ -32,5 +32,7 @@ enum Feature {
     /** Views are read under random predicates, and then without them. */
     VIEW_PREDICATE,
     /** Writes to tables with foreign keys, whose checks and cascades race. */
-    FOREIGN_KEY
+    FOREIGN_KEY,
+    /** MERGE into those tables. */
+    MERGE
 }

@@ -222,7 +222,9 @@ final class OperationGenerator {
     }
 
     private Sql drawDependentWrite() {
-        if (drawFeature(Feature.FOREIGN_KEY, 10)) {
+        if (drawFeature(Feature.MERGE, 30)) {
+            return StatementShape.drawStatement(MergeShapes.MERGES, random);
+        } else if (drawFeature(Feature.FOREIGN_KEY, 10)) {
             return StatementShape.drawStatement(ForeignKeyShapes.PARENT_AND_CHILD_WRITES, random);
         }
         int percentile = random.nextInt(100);
@@ -239,7 +241,8 @@ final class OperationGenerator {
 
     private List<Sql> drawBlindWrites() {
         List<Sql> statements = drawStatements(StatementShapes.BLIND_WRITES, random.nextInt(1, 4));
-        statements.addAll(drawStatements(ForeignKeyShapes.BLIND_CHILD_INSERTS, drawFeature(Feature.FOREIGN_KEY, 10) ? 1 : 0));
+        statements.addAll(
+                drawStatements(ForeignKeyShapes.BLIND_CHILD_INSERTS, drawFeature(Feature.FOREIGN_KEY, 10) ? 1 : 0));
         if (random.nextInt(20) == 0) {
             statements.addAll(random.nextInt(statements.size() + 1), drawStatements(StatementShapes.FAILING_WRITES, 1));
         }

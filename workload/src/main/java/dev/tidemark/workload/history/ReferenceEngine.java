@@ -121,7 +121,7 @@ final class ReferenceEngine implements AutoCloseable {
     /** Replaces the syntax that SQLite lacks by syntax with the same meaning in a serial run. */
     private static String translateStatement(String text) {
         // A text has two statements only if the first always fails.
-        return Statements.removeLockingClauses(text)
+        return Statements.removeLockingClauses(MergeShapes.replaceMerge(text))
                 .replaceFirst("; .*", "")
                 .replace("TRUNCATE ", "DELETE FROM ")
                 .replace(BatchTransactions.OVERSIZED_VALUE, "hex(zeroblob(2500000))")

@@ -32,7 +32,7 @@ final class Statements {
 
     /** Returns whether {@code statement} is a write whose command tag has a row count. */
     static boolean isCountedWrite(Sql statement) {
-        return hasPrefix(statement, "INSERT", "UPDATE", "DELETE", "COPY");
+        return hasPrefix(statement, "INSERT", "UPDATE", "DELETE", "MERGE", "COPY");
     }
 
     /** Returns false if no statement of {@code writes} can change a result of {@code reads}. */
