@@ -25,6 +25,7 @@ public final class CarrierLoop extends ManualIoEventLoop {
 
     private final RunQueue runQueue;
     private final SpinPolicy spinPolicy = new SpinPolicy();
+    private final PacingPolicy pacingPolicy = new PacingPolicy(System.nanoTime());
     private final AtomicInteger threadCount = new AtomicInteger();
     private final Executor longSlicePool;
 
@@ -143,20 +144,34 @@ public final class CarrierLoop extends ManualIoEventLoop {
     private void runUntilStopped() {
         try {
             while (!isTerminated()) {
+                pauseIfBusy();
                 long startNanos = System.nanoTime();
                 if (!(spinPolicy.allowsSpin(threadCount.get()) && spinUntilEvent(startNanos))) {
                     run(WAIT_WITHOUT_TIMEOUT);
                 }
-                spinPolicy.recordWait(System.nanoTime() - startNanos);
+                long polledNanos = System.nanoTime();
+                spinPolicy.recordWait(polledNanos - startNanos);
                 if (!runQueue.isEmpty()) {
                     Thread.yield();
                     runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
+                    pacingPolicy.recordSessionTime(System.nanoTime() - polledNanos);
                 }
             }
         } catch (RuntimeException | Error failure) {
             FailStop.halt("an event loop failed", failure);
         } finally {
             runQueue.close();
+        }
+    }
+
+    private void pauseIfBusy() {
+        if (runQueue.isEmpty()) {
+            long pauseNanos = pacingPolicy.schedulePoll(System.nanoTime(), threadCount.get());
+            if (pauseNanos > 0) {
+                // The carrier sleeps, because a virtual thread that sleeps needs a timer thread to wake it.
+                runQueue.execute(() -> LockSupport.parkNanos(pauseNanos));
+                Thread.yield();
+            }
         }
     }
 

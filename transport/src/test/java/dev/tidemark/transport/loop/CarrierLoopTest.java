@@ -83,6 +83,26 @@ class CarrierLoopTest {
     }
 
     @Test
+    void busyLoopWithManyThreadsRunsOneTurnPerInterval() throws Exception {
+        startLoop(Sockets.createIoHandlerFactory());
+        CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+        IntStream.range(0, PacingPolicy.MIN_SESSION_COUNT).forEach(_ -> startThread(stopped::get));
+        int turnCount = 20;
+        CompletableFuture<Boolean> isPaced = startThread(() -> {
+            long busyEndNanos = System.nanoTime() + 2 * PacingPolicy.PERIOD_NANOS;
+            while (System.nanoTime() - busyEndNanos < 0) {
+                spinFor(PacingPolicy.POLL_INTERVAL_NANOS / 2);
+                CarrierLoop.parkNanos(1);
+            }
+            long startNanos = System.nanoTime();
+            IntStream.range(0, turnCount).forEach(_ -> CarrierLoop.parkNanos(50_000));
+            return System.nanoTime() - startNanos >= turnCount * PacingPolicy.POLL_INTERVAL_NANOS / 2;
+        });
+        assertThat(isPaced.get()).isTrue();
+        stopped.complete(true);
+    }
+
+    @Test
     void threadThatLeavesTheLoopReturnsAfterShortSlices() throws Exception {
         startLoop(Sockets.createIoHandlerFactory());
         List<Boolean> runsInPool = startThread(() -> {
