@@ -36,6 +36,8 @@ final class Session implements AutoCloseable {
     private static final SqlError IDLE_IN_TRANSACTION_TIMEOUT = SqlError.of(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
+    private static final int MESSAGES_PER_BATCH = 128;
+
     private final GatewayServices services;
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -113,6 +115,16 @@ final class Session implements AutoCloseable {
     private void serveMessages() {
         sendReadyForQuery();
         while (true) {
+            serveMessageBatch();
+        }
+    }
+
+    /**
+     * A method that never returns stays interpreted for hundreds of statements in each session, and one interpreted frame makes the
+     * JVM copy the stack frame by frame at every wait. Each call of this one enters compiled code; see journal/peak-mix-profile.md.
+     */
+    private void serveMessageBatch() {
+        for (int count = 0; count < MESSAGES_PER_BATCH; count++) {
             FrontendMessage message = null;
             try {
                 message = readMessage();

@@ -22,6 +22,7 @@ public final class CarrierLoop extends ManualIoEventLoop {
     private static final ThreadLocal<@Nullable CarrierLoop> CURRENT = new ThreadLocal<>();
     private static final ThreadLocal<@Nullable SliceScheduler> SCHEDULER = new ThreadLocal<>();
     private static final long WAIT_WITHOUT_TIMEOUT = 0;
+    private static final int TURNS_PER_BATCH = 32;
 
     private final RunQueue runQueue;
     private final SpinPolicy spinPolicy = new SpinPolicy();
@@ -140,27 +141,38 @@ public final class CarrierLoop extends ManualIoEventLoop {
         }
     }
 
-    /** The threads that one poll made runnable all run before their writes are flushed, so they share system calls. */
     private void runUntilStopped() {
         try {
             while (!isTerminated()) {
-                pauseIfBusy();
-                long startNanos = System.nanoTime();
-                if (!(spinPolicy.allowsSpin(threadCount.get()) && spinUntilEvent(startNanos))) {
-                    run(WAIT_WITHOUT_TIMEOUT);
-                }
-                long polledNanos = System.nanoTime();
-                spinPolicy.recordWait(polledNanos - startNanos);
-                if (!runQueue.isEmpty()) {
-                    Thread.yield();
-                    runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
-                    pacingPolicy.recordSessionTime(System.nanoTime() - polledNanos);
-                }
+                runTurnBatch();
             }
         } catch (RuntimeException | Error failure) {
             FailStop.halt("an event loop failed", failure);
         } finally {
             runQueue.close();
+        }
+    }
+
+    /** Keeps the caller's frame, which stays interpreted for a long time, off the part of the stack that each yield copies. */
+    private void runTurnBatch() {
+        for (int count = 0; count < TURNS_PER_BATCH && !isTerminated(); count++) {
+            runTurn();
+        }
+    }
+
+    /** The threads that one poll made runnable all run before their writes are flushed, so they share system calls. */
+    private void runTurn() {
+        pauseIfBusy();
+        long startNanos = System.nanoTime();
+        if (!(spinPolicy.allowsSpin(threadCount.get()) && spinUntilEvent(startNanos))) {
+            run(WAIT_WITHOUT_TIMEOUT);
+        }
+        long polledNanos = System.nanoTime();
+        spinPolicy.recordWait(polledNanos - startNanos);
+        if (!runQueue.isEmpty()) {
+            Thread.yield();
+            runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
+            pacingPolicy.recordSessionTime(System.nanoTime() - polledNanos);
         }
     }
 
