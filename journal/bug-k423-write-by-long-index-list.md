@@ -12,7 +12,10 @@ A read with many matches has the same cost for each page of 256 KB.
 **Fix, in part.** A partition with at most four rows for each of 1,024 or more keys is scanned, and the keys are neither sorted nor sought. On one node
 with four cores, one run each and 200,000 values, the UPDATE took 2.2 s instead of 5.1 on 40,000 rows, and 5.2 s instead of 6.6 on 2 million.
 The earlier figures are from a build before several other changes. With 30,000 values on 2 million rows, which still uses the index, it took 0.8 to 1.1 s
-against 0.5 s; that difference was not traced. Three nodes were not measured again.
+against 0.5 s. Three nodes were not measured again.
+
+Half of the workers' time in that case went to choosing paths, mostly to sorting the list again for each request and page. The gateway now sorts it once, which lowered the CPU time by 35%. The medians of 12 executions were
+0.97 s before and 0.65 s after, and those of 0.4.0 in the same two series 0.76 and 0.55 s.
 
 **Open.** Every page still receives and hashes the whole list. A profile on 2 million rows shows most of the time in scans, in both the look-up pool and the
 pool for writes, and a read of changes still sorts the keys. A full fix must divide the list among requests, also in catch-ups.

@@ -1,13 +1,13 @@
 package dev.tidemark.transport.loop;
 
 import dev.tidemark.core.FailStop;
+import dev.tidemark.transport.loop.TimeoutQueue.Timeout;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +24,11 @@ public final class CarrierLoop extends ManualIoEventLoop {
     private static final long WAIT_WITHOUT_TIMEOUT = 0;
     private static final int TURNS_PER_BATCH = 32;
 
+    /** The difference of any two deadlines must fit in a {@code long}. */
+    private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
+
     private final RunQueue runQueue;
+    private final TimeoutQueue timeouts = new TimeoutQueue();
     private final SpinPolicy spinPolicy = new SpinPolicy();
     private final PacingPolicy pacingPolicy = new PacingPolicy(System.nanoTime());
     private final AtomicInteger threadCount = new AtomicInteger();
@@ -65,23 +69,23 @@ public final class CarrierLoop extends ManualIoEventLoop {
     public static void parkNanos(long timeoutNanos) {
         CarrierLoop loop = findCurrent();
         Thread thread = Thread.currentThread();
-        Future<?> timeout = loop == null ? null : loop.scheduleTimeout(() -> LockSupport.unpark(thread), timeoutNanos);
+        Timeout timeout = loop == null ? null : loop.scheduleTimeout(() -> LockSupport.unpark(thread), timeoutNanos);
         if (timeout == null) {
             LockSupport.parkNanos(timeoutNanos);
         } else {
             LockSupport.park();
-            timeout.cancel(false);
+            timeout.cancel();
         }
     }
 
     /** As {@link CompletableFuture#completeOnTimeout}, but on a loop the timeout wakes no timer thread. */
     public static <T> void completeOnTimeout(CompletableFuture<T> future, T value, long timeoutNanos) {
         CarrierLoop loop = findCurrent();
-        Future<?> timeout = loop == null ? null : loop.scheduleTimeout(() -> future.complete(value), timeoutNanos);
+        Timeout timeout = loop == null ? null : loop.scheduleTimeout(() -> future.complete(value), timeoutNanos);
         if (timeout == null) {
             future.completeOnTimeout(value, timeoutNanos, TimeUnit.NANOSECONDS);
         } else {
-            future.whenComplete((_, _) -> timeout.cancel(false));
+            future.whenComplete((_, _) -> timeout.cancel());
         }
     }
 
@@ -115,7 +119,7 @@ public final class CarrierLoop extends ManualIoEventLoop {
 
     @Override
     protected boolean canBlock() {
-        return runQueue.isEmpty();
+        return runQueue.isEmpty() && !timeouts.hasAddedTimeouts();
     }
 
     private Runnable bindToLoop(Runnable task) {
@@ -125,20 +129,10 @@ public final class CarrierLoop extends ManualIoEventLoop {
         };
     }
 
-    private @Nullable Future<?> scheduleTimeout(Runnable action, long delayNanos) {
-        if (isShuttingDown()) {
-            return null;
-        }
-        try {
-            // A loop that stops cancels its timers, whose actions must run as well.
-            return schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS).addListener(timer -> {
-                if (timer.isSuccess() || isShuttingDown()) {
-                    action.run();
-                }
-            });
-        } catch (RejectedExecutionException stopped) {
-            return null;
-        }
+    private @Nullable Timeout scheduleTimeout(Runnable action, long delayNanos) {
+        Timeout timeout = timeouts.addTimeout(action, System.nanoTime() + Math.min(delayNanos, MAX_DELAY_NANOS));
+        wakeup();
+        return timeout;
     }
 
     private void runUntilStopped() {
@@ -149,6 +143,7 @@ public final class CarrierLoop extends ManualIoEventLoop {
         } catch (RuntimeException | Error failure) {
             FailStop.halt("an event loop failed", failure);
         } finally {
+            timeouts.close();
             runQueue.close();
         }
     }
@@ -165,15 +160,16 @@ public final class CarrierLoop extends ManualIoEventLoop {
         pauseIfBusy();
         long startNanos = System.nanoTime();
         if (!(spinPolicy.allowsSpin(threadCount.get()) && spinUntilEvent(startNanos))) {
-            run(WAIT_WITHOUT_TIMEOUT);
+            run(timeouts.computeWaitNanos(System.nanoTime()));
         }
         long polledNanos = System.nanoTime();
         spinPolicy.recordWait(polledNanos - startNanos);
+        timeouts.runExpired(polledNanos);
         if (!runQueue.isEmpty()) {
             Thread.yield();
-            runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
-            pacingPolicy.recordSessionTime(System.nanoTime() - polledNanos);
         }
+        runNonBlockingTasks(WAIT_WITHOUT_TIMEOUT);
+        pacingPolicy.recordSessionTime(System.nanoTime() - polledNanos);
     }
 
     private void pauseIfBusy() {
