@@ -58,8 +58,8 @@ public final class EffectBuilder {
         }
     }
 
-    /** Adds a change that a foreign key derives from the outputs. It counts toward neither the rows nor the result. */
-    void addCascadedChange(TableDefinition table, Row oldRow, @Nullable Row newRow, long diff) {
+    /** Adds a change of a cascade or of a write in WITH. It counts toward neither the rows nor the result. */
+    void addSideChange(TableDefinition table, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
         Row output = Row.of(oldRow, newRow, null);
         if (diff > 0) {
             checkRowSize(output);

@@ -1,15 +1,18 @@
 package dev.tidemark.commit.change;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.operator.DataflowPlan;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ReturnedTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement plan compiled against one catalog. It is immutable, so sessions share it through a cache. */
@@ -33,6 +37,8 @@ public final class ExecutablePlan {
     private final StatementPlan plan;
     private final DataflowPlan dataflow;
     private final @Nullable TableDefinition targetTable;
+    private final List<TableDefinition> partTables;
+    private final List<TableDefinition> writtenTables;
     private final @Nullable ReferenceRules referenceRules;
     private final boolean readsTables;
     private final Set<String> settingNames;
@@ -53,17 +59,30 @@ public final class ExecutablePlan {
 
     private ExecutablePlan(StatementPlan plan, Catalog catalog) {
         this.plan = plan;
-        Catalog readCatalog = PlanFootprint.restrictCatalog(catalog, plan.source());
+        Catalog readCatalog = PlanFootprint.restrictCatalog(ReturnedTables.extendCatalog(catalog, plan), plan.source());
+        List<StatementPlan.Part> parts = plan instanceof StatementPlan.Write write ? write.parts() : List.of();
         privateCatalog = catalog.isPrivate() ? catalog : null;
         heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
                 + (catalog.isPrivate() ? PlanFootprint.estimateCopyBytes(catalog) : 0);
-        dataflow = plan instanceof StatementPlan.Write
-                ? DataflowPlan.compileWrite(plan.source(), readCatalog)
-                : DataflowPlan.compile(plan.source(), readCatalog);
+        if (plan instanceof StatementPlan.Query) {
+            dataflow = DataflowPlan.compile(plan.source(), readCatalog);
+        } else {
+            dataflow = parts.isEmpty()
+                    ? DataflowPlan.compileWrite(plan.source(), readCatalog)
+                    : DataflowPlan.compileParts(plan.source(), parts, readCatalog);
+        }
+        partTables =
+                parts.stream().map(part -> catalog.getTable(part.tableId())).toList();
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
         referenceRules = plan instanceof StatementPlan.Write write ? ReferenceRules.findRules(write, catalog) : null;
-        // SET CONSTRAINTS reads for the checks of other statements.
+        writtenTables = Streams.concat(
+                        Stream.ofNullable(targetTable),
+                        partTables.stream(),
+                        referenceRules == null ? Stream.empty() : referenceRules.getCascadeTables().stream())
+                .toList();
+        // SET CONSTRAINTS reads for the checks of other statements, and a blind write has only one table.
         readsTables = Plans.readsTables(plan.source())
+                || !parts.isEmpty()
                 || (plan instanceof StatementPlan.Write write && write.timing() != null);
         settingNames = referenceRules == null
                 ? Plans.collectSettings(plan.source())
@@ -79,7 +98,7 @@ public final class ExecutablePlan {
                 && settingNames.isEmpty()
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
-        pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, catalog))
+        pointAccess = !Plans.containsNode(plan.source(), node -> mayYieldManyRows(node, readCatalog))
                 && (referenceRules == null || referenceRules.getCascadeTables().isEmpty());
         keyQuery = pointAccess && deterministic && plan instanceof StatementPlan.Query query
                 ? KeyQuery.tryCompile(query, catalog)
@@ -123,6 +142,19 @@ public final class ExecutablePlan {
     /** Returns the table that the statement writes, or null for a query. */
     public @Nullable TableDefinition getTargetTable() {
         return targetTable;
+    }
+
+    /** Returns the table that the row {@code output} of the plan changes if it belongs to a write in WITH, and otherwise null. */
+    @Nullable
+    TableDefinition findPartTable(Row output) {
+        return !partTables.isEmpty() && output.get(StatementPlan.Write.PART_INDEX) instanceof Long index
+                ? partTables.get(index.intValue())
+                : null;
+    }
+
+    /** Returns the target, and the tables that writes in WITH and cascades may change. */
+    public List<TableDefinition> listWrittenTables() {
+        return writtenTables;
     }
 
     /** Returns null unless the statement can violate a foreign key, or trigger its actions. */
@@ -231,7 +263,9 @@ public final class ExecutablePlan {
     }
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {
-        return targetTable == null ? List.of() : targetTable.uniqueConstraints();
+        return writtenTables.stream()
+                .flatMap(table -> table.uniqueConstraints().stream())
+                .toList();
     }
 
     private static boolean mayYieldManyRows(Plan node, Catalog catalog) {

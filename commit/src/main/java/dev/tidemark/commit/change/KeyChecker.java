@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,10 +90,7 @@ final class KeyChecker {
 
     /** Returns whether a duplicate that only the stage has found can belong to {@code statement}. */
     static boolean mayHaveDuplicate(LiveStatement statement, Overlay overlay) {
-        return statement.insertsKeys()
-                && statement.getReceived() == null
-                && !overlay.isReadable(
-                        Objects.requireNonNull(statement.getTargetTable()).id());
+        return statement.insertsKeys() && statement.getReceived() == null && !overlay.isReadable(statement);
     }
 
     private static Set<Bytes> getNewKeys(TableDefinition table, TableChanges changes) {

@@ -184,6 +184,11 @@ public final class LiveStatement implements AutoCloseable {
         return inputs.getSource();
     }
 
+    /** See {@link ExecutablePlan#listWrittenTables}. */
+    public List<TableDefinition> listWrittenTables() {
+        return plan == null ? List.of() : plan.listWrittenTables();
+    }
+
     boolean isCopy() {
         return inputs.hasInput() && !readsTables();
     }
@@ -353,17 +358,28 @@ public final class LiveStatement implements AutoCloseable {
     private ReferenceEnforcer createEnforcer(ReferenceRules rules, DataflowLimits limits) {
         return new ReferenceEnforcer(rules, getContext(), limits, (table, oldRow, newRow, diff) -> {
             hasCascades = true;
-            effect.addCascadedChange(table, oldRow, newRow, diff);
+            effect.addSideChange(table, oldRow, newRow, diff);
         });
     }
 
     private void addOutput(Update output) {
-        effect.addOutput(output.row(), output.diff());
+        Row row = output.row();
+        TableDefinition partTable = Objects.requireNonNull(plan).findPartTable(row);
+        if (partTable == null) {
+            effect.addOutput(row, output.diff());
+        } else {
+            effect.addSideChange(
+                    partTable,
+                    (Row) row.get(StatementPlan.Write.OLD_ROW),
+                    (Row) row.get(StatementPlan.Write.NEW_ROW),
+                    output.diff());
+        }
         if (references != null) {
             references.addChange(
-                    Objects.requireNonNull(getTargetTable()).id(),
-                    (Row) output.row().get(StatementPlan.Write.OLD_ROW),
-                    (Row) output.row().get(StatementPlan.Write.NEW_ROW),
+                    Objects.requireNonNull(partTable != null ? partTable : getTargetTable())
+                            .id(),
+                    (Row) row.get(StatementPlan.Write.OLD_ROW),
+                    (Row) row.get(StatementPlan.Write.NEW_ROW),
                     output.diff());
         }
     }

@@ -324,9 +324,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Returns whether the evaluation of the staged {@code write}, which is the last that has succeeded, checked its keys. */
     public boolean hasProbedKeys(LiveStatement write) {
-        return !mayDeferProbe(write)
-                && overlay.isReadable(
-                        Objects.requireNonNull(write.getTargetTable()).id());
+        return !mayDeferProbe(write) && overlay.isReadable(write);
     }
 
     /**
@@ -494,9 +492,8 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Checks the keys of {@code newChanges} against {@code earlier} and the tables unless {@link #error} is set, and then the received result. */
     private void checkStatement(LiveStatement statement, List<TableChanges> newChanges, Overlay earlier) {
-        TableDefinition table = statement.getTargetTable();
         // The overlay lacks changes of an unreadable table, so only the workers can check its keys, in the stage.
-        if (error == null && (table == null || earlier.isReadable(table.id()))) {
+        if (error == null && earlier.isReadable(statement)) {
             boolean defersProbe = defersProbe(succeededCount);
             hasDeferredProbes |= defersProbe && statement.insertsKeys();
             error = keys.findFirstCollision(newChanges, earlier, defersProbe);

@@ -1,7 +1,6 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.format.RowChange;
-import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
@@ -63,12 +62,8 @@ public final class Overlay {
     /** Applies {@code changes} of the statement at {@code index}, and reverts those of the statements that it undoes. */
     void applyStatement(int index, LiveStatement statement, List<TableChanges> changes) {
         applyChanges(changes);
-        TableDefinition table = statement.getTargetTable();
-        if (table != null && statement.isOnlyStaged() && !statement.hasReceivedError()) {
-            markUnreadable(table);
-            if (statement.getReferenceRules() instanceof ReferenceRules rules) {
-                rules.getCascadeTables().forEach(this::markUnreadable);
-            }
+        if (statement.isOnlyStaged() && !statement.hasReceivedError()) {
+            statement.listWrittenTables().forEach(this::markUnreadable);
         }
         Integer discardIndex = statement.getDiscardIndex();
         if (discardIndex != null && !changes.isEmpty()) {
@@ -93,6 +88,12 @@ public final class Overlay {
                 changes.applyChange(new RowChange(change.key(), change.newRow(), change.oldRow()));
             }
         }
+    }
+
+    /** Returns whether it has all changes of the tables that {@code statement} writes. */
+    boolean isReadable(LiveStatement statement) {
+        return unreadableTableIds.isEmpty()
+                || statement.listWrittenTables().stream().allMatch(table -> isReadable(table.id()));
     }
 
     boolean isReadable(int tableId) {

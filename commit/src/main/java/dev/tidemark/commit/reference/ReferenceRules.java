@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,11 +37,11 @@ public final class ReferenceRules {
 
     private record LinkId(int childTableId, String name) {}
 
-    private ReferenceRules(Footprint statement, List<Integer> ignoredChildIds, Catalog catalog) {
+    private ReferenceRules(List<Footprint> writes, List<Integer> ignoredChildIds, Catalog catalog) {
         Map<LinkId, Link> found = new LinkedHashMap<>();
         BiConsumer<TableDefinition, ForeignKey> addLink = (child, key) ->
                 found.computeIfAbsent(new LinkId(child.id(), key.name()), _ -> new Link(key, child, catalog));
-        List<Footprint> footprints = new ArrayList<>(List.of(statement));
+        List<Footprint> footprints = new ArrayList<>(writes);
         for (int index = 0; index < footprints.size(); index++) {
             Footprint footprint = footprints.get(index);
             TableDefinition table = footprint.table();
@@ -72,22 +73,30 @@ public final class ReferenceRules {
 
     /** Returns null if no execution of {@code write} has anything to enforce. */
     public static @Nullable ReferenceRules findRules(StatementPlan.Write write, Catalog catalog) {
-        TableDefinition table = catalog.getTable(write.tableId());
-        return findRules(describeWrite(table, write.source()), write.truncatedTableIds(), catalog);
+        List<Plan> sources = write.parts().isEmpty() ? List.of(write.source()) : Plans.getInputs(write.source());
+        List<Footprint> footprints = IntStream.range(0, sources.size())
+                .mapToObj(index -> describeWrite(
+                        catalog.getTable(
+                                index < write.parts().size()
+                                        ? write.parts().get(index).tableId()
+                                        : write.tableId()),
+                        sources.get(index)))
+                .toList();
+        return findRules(footprints, write.truncatedTableIds(), catalog);
     }
 
     /** The same for an INSERT into {@code table}. */
     public static @Nullable ReferenceRules findInsertRules(TableDefinition table, Catalog catalog) {
         return table.foreignKeys().isEmpty()
                 ? null
-                : findRules(new Footprint(table, true, false, List.of()), List.of(), catalog);
+                : findRules(List.of(new Footprint(table, true, false, List.of())), List.of(), catalog);
     }
 
     private static @Nullable ReferenceRules findRules(
-            Footprint footprint, List<Integer> ignoredChildIds, Catalog catalog) {
+            List<Footprint> writes, List<Integer> ignoredChildIds, Catalog catalog) {
         // A restore loads tables that were consistent, in any order.
-        ReferenceRules rules = footprint.table().kind() == TableKind.BASE
-                ? new ReferenceRules(footprint, ignoredChildIds, catalog)
+        ReferenceRules rules = writes.getFirst().table().kind() == TableKind.BASE
+                ? new ReferenceRules(writes, ignoredChildIds, catalog)
                 : null;
         return rules == null || rules.links.isEmpty() ? null : rules;
     }

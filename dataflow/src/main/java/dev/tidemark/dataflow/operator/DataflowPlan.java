@@ -7,6 +7,8 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.physical.PhysicalPlanner;
 import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +35,23 @@ public final class DataflowPlan {
         this.linear = physical.linear();
         this.stateless = physical.stateless();
         this.indexed = physical.indexed();
+    }
+
+    private DataflowPlan(List<DataflowPlan> inputs, List<StatementPlan.Part> parts) {
+        root = new WriteSequenceNode(inputs.stream().map(input -> input.root).toList(), parts);
+        width = inputs.getFirst().width;
+        linear = false;
+        stateless = false;
+        indexed = inputs.stream().allMatch(DataflowPlan::isIndexed);
+    }
+
+    /** As {@link #compileWrite}, for the source of a statement with {@code parts}. */
+    public static DataflowPlan compileParts(Plan plan, List<StatementPlan.Part> parts, Catalog catalog) {
+        return new DataflowPlan(
+                Plans.getInputs(plan).stream()
+                        .map(input -> compileWrite(input, catalog))
+                        .toList(),
+                parts);
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {

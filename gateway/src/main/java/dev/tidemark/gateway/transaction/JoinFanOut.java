@@ -21,6 +21,10 @@ final class JoinFanOut {
     private long newKeyMatchCount;
 
     void addInput(FanOut input, Catalog catalog) {
+        // No lease can protect the RETURNING rows of a write in WITH.
+        if (Plans.containsNode(input.joinInput(), node -> node instanceof Plan.Scan scan && scan.tableId() < 0)) {
+            return;
+        }
         matchCount += input.matchCount();
         newKeyMatchCount += input.newKeyMatchCount();
         input.selectorsByTableId()

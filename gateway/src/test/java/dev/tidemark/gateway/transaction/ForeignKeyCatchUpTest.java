@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.sql.logical.Relations;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,33 @@ class ForeignKeyCatchUpTest {
                         startsStaged,
                         ForeignKeyCatchUpTest::readRows)
                 .checkSeeds(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8192, false", "4, false", "4, true"})
+    void mergeAndWritesInWithCatchUpAlike(int maxRowCount, boolean startsStaged) {
+        List<String> writes = List.of(
+                "WITH gone AS (DELETE FROM docks WHERE load > # RETURNING id, load) INSERT INTO trips SELECT 100 * # + id, load FROM gone",
+                "WITH raised AS (UPDATE depots SET load = load + 1 WHERE load < # RETURNING load % 3 AS kind)"
+                        + " UPDATE docks SET load = (SELECT count(*) FROM raised WHERE kind = docks.load % 3)",
+                "WITH raised AS (UPDATE docks SET load = load + 1 WHERE id < # RETURNING depot, load), gone AS (DELETE FROM holds WHERE id = # % 2)"
+                        + " DELETE FROM depots WHERE id IN (SELECT depot FROM raised ORDER BY load, depot LIMIT 2)",
+                "WITH changed AS (UPDATE depots SET load = 0 WHERE id = 9 + # % 3 RETURNING id)"
+                        + " INSERT INTO depots SELECT 9 + # % 3 WHERE NOT EXISTS (SELECT FROM changed)",
+                "MERGE INTO depots d USING docks k ON d.id = k.load AND k.id < # WHEN MATCHED AND d.load > 5 THEN DELETE"
+                        + " WHEN MATCHED THEN UPDATE SET load = k.id WHEN NOT MATCHED AND k.id = # THEN INSERT VALUES (40 + k.load, k.depot)",
+                "MERGE INTO docks k USING (SELECT id, load FROM depots WHERE load < #) d ON k.id = d.id"
+                        + " WHEN MATCHED THEN UPDATE SET load = d.load WHEN NOT MATCHED BY SOURCE AND k.load > 6 THEN DELETE");
+        new CatchUpScenario(
+                        new RequestLimits(maxRowCount, 1 << 20, 256),
+                        SETUP,
+                        writes,
+                        OTHER_STATEMENTS,
+                        CONCURRENT_WRITES,
+                        startsStaged,
+                        session -> Relations.concat(
+                                readRows(session), session.queryRows("SELECT * FROM trips ORDER BY id")))
+                .checkSeeds(60);
     }
 
     private static List<Row> readRows(ScriptedSession session) {

@@ -21,7 +21,8 @@ dataStatement
     | DECLARE identifier BINARY? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)? FOR query  # declare
     ;
 
-plannable: with? (queryTail (AS OF asOf=operand)? | insert | update | delete | merge);
+plannable: with? (queryTail (AS OF asOf=operand)? | write);
+write: insert | update | delete | merge;
 
 withOptions: WITH '(' option (',' option)* ')';
 option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
@@ -148,7 +149,7 @@ settingName: ALL | TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATI
 
 query: with? queryTail;
 with: WITH commonTable (',' commonTable)*;
-commonTable: identifier nameList? AS (NOT? MATERIALIZED)? subquery;
+commonTable: identifier nameList? AS (NOT? MATERIALIZED)? (subquery | '(' write ')');
 queryTail: queryTerm (setOperator queryTerm)* orderBy? (limit | offset | locking)*;
 setOperator: kind=(UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)?;
 queryTerm

@@ -52,6 +52,7 @@ public final class BindContext {
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
     private final SessionCalls sessionCalls = new SessionCalls();
+    private final WriteParts writeParts = new WriteParts(this);
     private final RowOrders rowOrders = new RowOrders(planning);
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
@@ -68,6 +69,10 @@ public final class BindContext {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public WriteParts getWriteParts() {
+        return writeParts;
     }
 
     public PlanningContext getPlanning() {

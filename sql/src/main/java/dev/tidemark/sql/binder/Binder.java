@@ -82,9 +82,35 @@ public final class Binder {
                 .createPlan(Repeatability.orderLimits(context.getPlanning(), relation), query.outputs());
     }
 
-    public BoundWrite bindInsert(DataStatement.Insert insert) {
-        return bindWrite(
-                insert.target(), scope -> new InsertBinder(context, insert.target(), scope).bindInsert(insert));
+    /** Binds an INSERT without AS OF, an UPDATE, a DELETE or a MERGE. */
+    public BoundWrite bindWrite(DataStatement statement) {
+        return bindWrite(statement, Scope.EMPTY);
+    }
+
+    BoundWrite bindWrite(DataStatement statement, Scope outer) {
+        return switch (statement) {
+            case DataStatement.Insert insert
+            when insert.asOf() == null ->
+                bindInScope(
+                        insert.target(),
+                        outer,
+                        scope -> new InsertBinder(context, insert.target(), scope).bindInsert(insert));
+            case DataStatement.Update update ->
+                bindInScope(
+                        update.target(),
+                        outer,
+                        scope -> new UpdateBinder(context, update.target(), update.from(), update.where(), scope)
+                                .bindUpdate(update.assignments()));
+            case DataStatement.Delete delete ->
+                bindInScope(
+                        delete.target(),
+                        outer,
+                        scope -> new UpdateBinder(context, delete.target(), delete.using(), delete.where(), scope)
+                                .bindDelete());
+            case DataStatement.Merge merge ->
+                bindInScope(merge.target(), outer, scope -> new MergeBinder(context, merge, scope).bindMerge());
+            default -> throw SqlException.createUnsupported("AS OF in a WITH clause");
+        };
     }
 
     /**
@@ -96,18 +122,11 @@ public final class Binder {
     public record PastInsert(BoundWrite write, BoundQuery source, Map<Integer, Set<Integer>> sourceColumns) {}
 
     public PastInsert bindPastInsert(DataStatement.Insert insert) {
-        return bindWrite(insert.target(), scope -> {
+        return bindInScope(insert.target(), Scope.EMPTY, scope -> {
             BoundQuery source = new QueryBinder(context).bindQuery(Objects.requireNonNull(insert.source()), scope);
             Map<Integer, Set<Integer>> sourceColumns = context.collectColumnDependencies();
             return new InsertBinder(context, insert.target(), scope).bindPastInsert(insert, source, sourceColumns);
         });
-    }
-
-    public BoundWrite bindUpdate(DataStatement.Update update) {
-        return bindWrite(
-                update.target(),
-                scope -> new UpdateBinder(context, update.target(), update.from(), update.where(), scope)
-                        .bindUpdate(update.assignments()));
     }
 
     /** Returns one DELETE for each table that {@code truncate} empties. */
@@ -117,22 +136,11 @@ public final class Binder {
         List<Integer> tableIds = tables.stream().map(TableDefinition::id).toList();
         return tables.stream()
                 .map(table -> DataStatement.Target.of(new QualifiedName(null, table.name(), 0)))
-                .map(target -> bindDelete(new DataStatement.Delete(target, List.of(), null))
+                .map(target -> bindWrite(new DataStatement.Delete(target, List.of(), null))
                         .createPlan(context.getPlanning()))
-                .map(write ->
-                        new StatementPlan.Write(write.source(), write.tableId(), List.of(), List.of(), tableIds, null))
+                .map(write -> new StatementPlan.Write(
+                        write.source(), write.tableId(), List.of(), List.of(), tableIds, null, List.of()))
                 .toList();
-    }
-
-    public BoundWrite bindMerge(DataStatement.Merge merge) {
-        return bindWrite(merge.target(), scope -> new MergeBinder(context, merge, scope).bindMerge());
-    }
-
-    public BoundWrite bindDelete(DataStatement.Delete delete) {
-        return bindWrite(
-                delete.target(),
-                scope ->
-                        new UpdateBinder(context, delete.target(), delete.using(), delete.where(), scope).bindDelete());
     }
 
     /** Binds the insertion of {@code rows}, whose columns have the types of those at {@code positions} of the table {@code name}. */
@@ -205,7 +213,7 @@ public final class Binder {
         }
     }
 
-    private <T> T bindWrite(DataStatement.Target target, Function<Scope, T> binding) {
-        return new QueryBinder(context).bindWithCommonTables(target.commonTables(), Scope.EMPTY, binding);
+    private <T> T bindInScope(DataStatement.Target target, Scope outer, Function<Scope, T> binding) {
+        return new QueryBinder(context).bindWithCommonTables(target.commonTables(), outer, binding);
     }
 }

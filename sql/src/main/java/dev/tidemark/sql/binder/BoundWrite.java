@@ -42,6 +42,10 @@ public record BoundWrite(
                 new Optimizer(planning).createPlan(relation, outputs), tableId, listReturningTypes(), returningOrder);
     }
 
+    boolean changesExistingRows() {
+        return !outputs.get(StatementPlan.Write.OLD_ROW).equals(NO_ROW);
+    }
+
     public List<SqlType> listReturningTypes() {
         return returning == null
                 ? List.of()

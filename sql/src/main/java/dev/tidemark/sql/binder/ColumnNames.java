@@ -47,6 +47,7 @@ final class ColumnNames {
                 !select.items().isEmpty() && select.items().getFirst() instanceof QueryNode.SingleColumn item
                         ? getName(item)
                         : null;
+            case QueryNode.Write _ -> null;
             case QueryNode.ValuesList _ -> "column1";
             case QueryNode.SetOperation operation ->
                 findFirstName(operation.inputs().getFirst());

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -45,6 +47,11 @@ final class CommonTable {
     }
 
     FromBinder.Source bindReference() {
+        if (node.query().body() instanceof QueryNode.Write write && !write.returnsRows()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "WITH query \"" + node.name() + "\" does not have a RETURNING clause");
+        }
         FromBinder.Source source = bindDefinition();
         if (++referenceCount == 1) {
             return source;

@@ -56,6 +56,7 @@ final class QueryBinder {
                 yield binder.bindSelect(
                         query.order(), selected -> applyLockingAndLimit(selected, binder.getSource(), query, scope));
             }
+            case QueryNode.Write write -> context.getWriteParts().bindPart(write.statement(), scope);
             case QueryNode.ValuesList values -> applyOrder(bindValues(values, scope), query, scope);
             case QueryNode.SetOperation operation ->
                 applyOrder(

@@ -215,7 +215,7 @@ public final class DdlPlanner {
 
     private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
         return new Binder(context)
-                .bindInsert(new DataStatement.Insert(
+                .bindWrite(new DataStatement.Insert(
                         DataStatement.Target.of(create.name()), List.of(), false, create.query(), null, null))
                 .createPlan(context.getPlanning());
     }

@@ -24,7 +24,8 @@ public final class EmptyWrites {
                 List.of(),
                 List.of(),
                 List.of(),
-                timing);
+                timing,
+                List.of());
     }
 
     /** Returns what runs the pending checks of the deferrable foreign keys that {@code changed} has dropped or replaced, or null if there are none. */

@@ -3,7 +3,10 @@ package dev.tidemark.sql.explain;
 import static dev.tidemark.sql.explain.ExplainNode.formatExpression;
 import static dev.tidemark.sql.explain.ExplainNode.formatList;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ReturnedTables;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -16,6 +19,7 @@ import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plan.JoinKind;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
@@ -42,7 +46,18 @@ public final class PlanPrinter {
         this.catalog = catalog;
     }
 
-    public static List<String> formatPlan(StatementPlan plan, Catalog catalog) {
+    public static List<String> formatPlan(StatementPlan plan, Catalog storedCatalog) {
+        Catalog catalog = ReturnedTables.extendCatalog(storedCatalog, plan);
+        if (plan instanceof StatementPlan.Write write && !write.parts().isEmpty()) {
+            List<Integer> tableIds = Relations.concat(
+                    Lists.transform(write.parts(), StatementPlan.Part::tableId), List.of(write.tableId()));
+            return Streams.zip(
+                            Plans.getInputs(plan.source()).stream(),
+                            tableIds.stream(),
+                            (input, tableId) -> new StatementPlan.Write(input, tableId, List.of()))
+                    .flatMap(part -> formatPlan(part, catalog).stream())
+                    .toList();
+        }
         PlanPrinter printer = new PlanPrinter(catalog);
         PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan.source());
         PhysicalPlan source = physical.root();
@@ -65,6 +80,12 @@ public final class PlanPrinter {
         String title = "Write to " + catalog.getTable(write.tableId()).name();
         if (!(source instanceof PhysicalPlan.Project project)) {
             return ExplainNode.of(title, describePlan(source));
+        }
+        if (project.expressions().size() > StatementPlan.Write.PART_INDEX
+                && project.expressions().stream()
+                        .limit(StatementPlan.Write.RETURNING_ROW)
+                        .allMatch(row -> row instanceof Constant constant && constant.value() == null)) {
+            title = "Result";
         }
         ExplainNode input = describePlan(project.input());
         List<String> details = new ArrayList<>();

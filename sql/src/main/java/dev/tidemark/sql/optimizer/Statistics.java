@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Statistics {
     private static final int MAX_CONDITION_COUNT = 32;
     private static final int MAX_COUNT_PROBE_COUNT = 64;
+    private static final double RETURNED_ROW_COUNT = 64;
 
     private final Map<Probe, Long> results;
     private final int parameterCount;
@@ -86,6 +87,15 @@ public final class Statistics {
     /** Returns the result of {@code probe}, or null if it is not known. */
     @Nullable
     Double findCount(Probe probe) {
+        // The RETURNING rows of a write in WITH cannot be counted before it runs, but they fit in memory.
+        if (probe instanceof Probe.RowCount count && count.tableId() < 0) {
+            return RETURNED_ROW_COUNT;
+        }
+        if (probe instanceof Probe.RowsPerKey perKey
+                ? perKey.tableId() < 0
+                : probe instanceof Probe.EarlyMatch match && match.tableId() < 0) {
+            return null;
+        }
         if (isEnabled && countProbes.size() < MAX_COUNT_PROBE_COUNT) {
             countProbes.add(probe);
         }

@@ -37,6 +37,7 @@ final class DataStatementBuilder {
 
     private final QueryBuilder queries = new QueryBuilder();
     private final ExpressionBuilder expressions = queries.getExpressions();
+    private boolean hasCommonWrite;
 
     ParsedStatement buildStatement(DataStatementContext context) {
         if (context instanceof TruncateContext truncate && truncate.RESTART() != null) {
@@ -100,11 +101,12 @@ final class DataStatementBuilder {
 
     private StatementKind getKind(DataStatement node) {
         return switch (node) {
-            case DataStatement.Select _, DataStatement.CopyOut _, DataStatement.Declare _ -> StatementKind.QUERY;
+            case DataStatement.Select _ -> hasCommonWrite ? StatementKind.READ_DEPENDENT_WRITE : StatementKind.QUERY;
+            case DataStatement.CopyOut _, DataStatement.Declare _ -> StatementKind.QUERY;
             case DataStatement.Update _, DataStatement.Delete _, DataStatement.Merge _, DataStatement.Truncate _ ->
                 StatementKind.READ_DEPENDENT_WRITE;
             case DataStatement.Insert insert ->
-                insert.onConflict() != null || queries.readsRelation()
+                insert.onConflict() != null || queries.readsRelation() || hasCommonWrite
                         ? StatementKind.READ_DEPENDENT_WRITE
                         : StatementKind.BLIND_WRITE;
             case DataStatement.CopyIn _, DataStatement.SetConstraints _ -> StatementKind.BLIND_WRITE;
@@ -115,7 +117,19 @@ final class DataStatementBuilder {
     }
 
     private DataStatement buildPlannable(PlannableContext context) {
-        List<QueryNode.CommonTable> with = queries.buildWith(context.with());
+        List<QueryNode.CommonTable> with = queries.buildWith(context.with(), write -> {
+            hasCommonWrite = true;
+            boolean returnsRows =
+                    ((ParserRuleContext) write.getChild(0)).getRuleContext(ReturningContext.class, 0) != null;
+            return QueryNode.of(new QueryNode.Write(buildWrite(List.of(), write), returnsRows));
+        });
+        return context.write() != null
+                ? buildWrite(with, context.write())
+                : new DataStatement.Select(
+                        queries.buildQueryTail(with, context.queryTail()), expressions.buildOptional(context.asOf));
+    }
+
+    private DataStatement buildWrite(List<QueryNode.CommonTable> with, SqlParser.WriteContext context) {
         if (context.insert() != null) {
             InsertContext insert = context.insert();
             return new DataStatement.Insert(
@@ -141,16 +155,12 @@ final class DataStatementBuilder {
                     queries.buildFromList(delete.fromList()),
                     expressions.buildOptional(delete.where()));
         }
-        if (context.merge() != null) {
-            SqlParser.MergeContext merge = context.merge();
-            return new DataStatement.Merge(
-                    buildTarget(with, merge),
-                    queries.buildFromItem(merge.fromItem()),
-                    expressions.buildExpression(merge.expression()),
-                    merge.mergeClause().stream().map(this::buildMergeClause).toList());
-        }
-        return new DataStatement.Select(
-                queries.buildQueryTail(with, context.queryTail()), expressions.buildOptional(context.asOf));
+        SqlParser.MergeContext merge = context.merge();
+        return new DataStatement.Merge(
+                buildTarget(with, merge),
+                queries.buildFromItem(merge.fromItem()),
+                expressions.buildExpression(merge.expression()),
+                merge.mergeClause().stream().map(this::buildMergeClause).toList());
     }
 
     private DataStatement.MergeClause buildMergeClause(SqlParser.MergeClauseContext context) {

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax trees of queries, and notes whether they name a table or view. One instance serves one statement. */
@@ -64,13 +65,20 @@ final class QueryBuilder {
 
     QueryNode buildQuery(QueryContext context) {
         int outerCount = visibleCommonTables.size();
-        QueryNode query = buildQueryTail(buildWith(context.with()), context.queryTail());
+        QueryNode query = buildQueryTail(
+                buildWith(context.with(), _ -> {
+                    throw new SqlException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "WITH clause containing a data-modifying statement must be at the top level");
+                }),
+                context.queryTail());
         visibleCommonTables.subList(outerCount, visibleCommonTables.size()).clear();
         return query;
     }
 
     /** The names stay visible to what is built next. */
-    List<QueryNode.CommonTable> buildWith(@Nullable WithContext context) {
+    List<QueryNode.CommonTable> buildWith(
+            @Nullable WithContext context, Function<SqlParser.WriteContext, QueryNode> writeBuilder) {
         if (context == null) {
             return List.of();
         }
@@ -83,7 +91,9 @@ final class QueryBuilder {
                             new QueryNode.CommonTable(
                                     name,
                                     Tokens.getNames(table.nameList()),
-                                    buildQuery(table.subquery().query())))
+                                    table.write() != null
+                                            ? writeBuilder.apply(table.write())
+                                            : buildQuery(table.subquery().query())))
                     != null) {
                 throw new SqlException(
                         SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");

@@ -44,7 +44,7 @@ TABLESPACE VALID""".split(" "));
             new Feature("WITH RECURSIVE @", "WITH RECURSIVE"),
             new Feature(
                     "(AS|MATERIALIZED) @?\\( @?(INSERT|UPDATE|DELETE|MERGE)|^.* \\) @(INSERT INTO|UPDATE \\w+ SET|DELETE FROM)",
-                    "a data-modifying statement in WITH"),
+                    "a write with its own WITH clause in this position"),
             new Feature("@TABLESAMPLE", "TABLESAMPLE"),
             new Feature("EXCLUDE @|@EXCLUDE", "an exclusion constraint"),
             new Feature(

@@ -34,6 +34,8 @@ public sealed interface StatementPlan {
      *     empty, they have the order in which {@code source} yields them.
      * @param truncatedTableIds the tables that its TRUNCATE empties, whose foreign keys need no enforcement
      * @param timing present for SET CONSTRAINTS, which writes no rows
+     * @param parts the writes of its WITH clause. If there are any, {@code source} is a union of one input for each, and of the main
+     *     statement. A fourth column then holds the index of the part, and only the rows without one count or return anything.
      */
     @Tag(0xCC7B3C27)
     record Write(
@@ -42,18 +44,21 @@ public sealed interface StatementPlan {
             List<SqlType> returningTypes,
             List<SortKey> order,
             @Since(ClusterVersion.V0_5) List<Integer> truncatedTableIds,
-            @Since(ClusterVersion.V0_5) @Nullable ConstraintTiming timing)
+            @Since(ClusterVersion.V0_5) @Nullable ConstraintTiming timing,
+            @Since(ClusterVersion.V0_5) List<Part> parts)
             implements StatementPlan {
         public static final int OLD_ROW = 0;
         public static final int NEW_ROW = 1;
         public static final int RETURNING_ROW = 2;
+        public static final int PART_INDEX = 3;
 
         public Write {
             truncatedTableIds = Objects.requireNonNullElse(truncatedTableIds, List.of());
+            parts = Objects.requireNonNullElse(parts, List.of());
         }
 
         public Write(Plan source, int tableId, List<SqlType> returningTypes, List<SortKey> order) {
-            this(source, tableId, returningTypes, order, List.of(), null);
+            this(source, tableId, returningTypes, order, List.of(), null, List.of());
         }
 
         public Write(Plan source, int tableId, List<SqlType> returningTypes) {
@@ -63,6 +68,13 @@ public sealed interface StatementPlan {
         @Override
         public int outputWidth() {
             return returningTypes.size();
+        }
+    }
+
+    /** A write in a WITH clause. {@code returnedTableId} is that of the table of its RETURNING rows, or 0 if no other part scans them. */
+    record Part(int tableId, int returnedTableId, List<SqlType> returnedTypes) {
+        public boolean isScanned() {
+            return returnedTableId != 0;
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.binder.SessionCalls;
+import dev.tidemark.sql.binder.WriteParts;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement that reads or writes rows. */
@@ -111,9 +113,8 @@ final class DataStatementPlanner {
         return switch (statement) {
             case DataStatement.Select select -> planSelect(select);
             case DataStatement.Insert insert -> planInsert(insert);
-            case DataStatement.Update update -> new Action.Write(planWrite(binder.bindUpdate(update)));
-            case DataStatement.Delete delete -> new Action.Write(planWrite(binder.bindDelete(delete)));
-            case DataStatement.Merge merge -> new Action.Write(planWrite(binder.bindMerge(merge)));
+            case DataStatement.Update _, DataStatement.Delete _, DataStatement.Merge _ ->
+                new Action.Write(planWrite(binder.bindWrite(statement)));
             case DataStatement.Truncate truncate -> new Action.Truncate(binder.planTruncate(truncate));
             case DataStatement.SetConstraints set -> planSetConstraints(set);
             case DataStatement.CopyIn copy -> planCopyIn(copy);
@@ -190,9 +191,12 @@ final class DataStatementPlanner {
 
     private Action planInsert(DataStatement.Insert insert) {
         if (insert.asOf() == null) {
-            return new Action.Write(planWrite(binder.bindInsert(insert)));
+            return new Action.Write(planWrite(binder.bindWrite(insert)));
         }
         Binder.PastInsert bound = binder.bindPastInsert(insert);
+        if (!context.getWriteParts().listParts().isEmpty()) {
+            throw SqlException.createUnsupported("AS OF with a write in WITH");
+        }
         if (!context.getLockedQueries().listRows().isEmpty()) {
             throw SqlException.createUnsupported("a locking clause with AS OF");
         }
@@ -205,6 +209,10 @@ final class DataStatementPlanner {
     }
 
     private Action planSelect(DataStatement.Select select) {
+        if (select.query().commonTables().stream()
+                .anyMatch(table -> table.query().body() instanceof QueryNode.Write)) {
+            return planWritingSelect(select);
+        }
         List<Action.SettingChange> changes = new ArrayList<>();
         QueryNode node = extractSettingChanges(select.query(), changes);
         context.getSessionCalls().enable();
@@ -220,6 +228,24 @@ final class DataStatementPlanner {
         columns = describeColumns(query);
         return new Action.Query(
                 planQuery(split.query()), bindTimestamp(select.asOf(), "AS OF"), changes, split.outputs());
+    }
+
+    /** The rows of the query are the RETURNING rows of a main statement that changes nothing. */
+    private Action planWritingSelect(DataStatement.Select select) {
+        if (select.asOf() != null) {
+            throw SqlException.createUnsupported("AS OF with a write in WITH");
+        }
+        BoundQuery query = binder.bindQuery(select.query());
+        context.getWriteParts().checkDisjoint(null);
+        List<Expression> outputs = new ArrayList<>(query.outputs());
+        List<SortKey> order = addSortKeys(query.order(), outputs);
+        Expression noRow = new Expression.Constant(null, SqlType.RECORD);
+        return new Action.Write(planParts(new BoundWrite(
+                context.getWriteParts().listParts().getFirst().write().tableId(),
+                query.relation(),
+                List.of(noRow, noRow, BoundWrite.createRow(outputs)),
+                describeColumns(query),
+                order)));
     }
 
     /** In a SELECT without clauses, replaces each column that is a {@code set_config} call by its value, and adds the call to {@code changes}. */
@@ -258,20 +284,64 @@ final class DataStatementPlanner {
 
     private StatementPlan.Query planQuery(BoundQuery query) {
         List<Expression> outputs = new ArrayList<>(query.outputs());
-        List<SortKey> order = new ArrayList<>();
-        for (AggregateCall.Ordering ordering : query.order()) {
-            if (!outputs.contains(ordering.key())) {
-                outputs.add(ordering.key());
-            }
-            order.add(new SortKey(outputs.indexOf(ordering.key()), ordering.descending(), ordering.nullsFirst()));
-        }
+        List<SortKey> order = addSortKeys(query.order(), outputs);
         return new StatementPlan.Query(
                 createPlan(new Optimizer(context.getPlanning(), statistics, true), query.relation(), outputs),
                 order,
                 query.outputs().size());
     }
 
+    /** Appends those keys of {@code orderings} to {@code outputs} that it lacks, and returns the positions of all. */
+    private static List<SortKey> addSortKeys(List<AggregateCall.Ordering> orderings, List<Expression> outputs) {
+        List<SortKey> order = new ArrayList<>();
+        for (AggregateCall.Ordering ordering : orderings) {
+            if (!outputs.contains(ordering.key())) {
+                outputs.add(ordering.key());
+            }
+            order.add(new SortKey(outputs.indexOf(ordering.key()), ordering.descending(), ordering.nullsFirst()));
+        }
+        return order;
+    }
+
+    private StatementPlan.Write planParts(BoundWrite main) {
+        if (!context.getLockedQueries().listRows().isEmpty()) {
+            throw SqlException.createUnsupported("a locking clause with a write in WITH");
+        }
+        columns = main.returning();
+        List<WriteParts.BoundPart> parts = context.getWriteParts().listParts();
+        List<Plan> inputs = new ArrayList<>();
+        for (int index = 0; index <= parts.size(); index++) {
+            BoundWrite write = index < parts.size() ? parts.get(index).write() : main;
+            Expression partIndex =
+                    new Expression.Constant(index < parts.size() ? Long.valueOf(index) : null, SqlType.INT4);
+            inputs.add(createPlan(
+                    new Optimizer(context.getPlanning(), statistics, false),
+                    write.relation(),
+                    Relations.concat(write.outputs(), List.of(partIndex))));
+        }
+        Plan source = new Plan.Union(inputs);
+        IntPredicate isScanned = tableId ->
+                Plans.containsNode(source, node -> node instanceof Plan.Scan scan && scan.tableId() == tableId);
+        return new StatementPlan.Write(
+                source,
+                main.tableId(),
+                main.listReturningTypes(),
+                main.returningOrder(),
+                List.of(),
+                null,
+                parts.stream()
+                        .map(WriteParts.BoundPart::part)
+                        .map(part -> isScanned.test(part.returnedTableId())
+                                ? part
+                                : new StatementPlan.Part(part.tableId(), 0, List.of()))
+                        .toList());
+    }
+
     private StatementPlan.Write planWrite(BoundWrite write) {
+        if (!context.getWriteParts().listParts().isEmpty()) {
+            context.getWriteParts().checkDisjoint(write);
+            return planParts(write);
+        }
         columns = write.returning();
         planLocks(write.relation());
         return new StatementPlan.Write(

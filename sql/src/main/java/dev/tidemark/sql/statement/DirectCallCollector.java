@@ -83,6 +83,7 @@ final class DirectCallCollector {
         switch (query.body()) {
             case QueryNode.Select select -> visitSelect(select);
             case QueryNode.SetOperation operation -> operation.inputs().forEach(this::visitQuery);
+            case QueryNode.Write write -> visitStatement(write.statement());
             case QueryNode.Nested nested -> visitQuery(nested.query());
             case QueryNode.ValuesList _ -> {}
         }

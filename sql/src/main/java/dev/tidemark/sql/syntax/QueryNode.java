@@ -54,6 +54,9 @@ public record QueryNode(
     /** Only a UNION has more than two inputs. */
     public record SetOperation(SetOperator operator, boolean all, List<QueryNode> inputs) implements Body {}
 
+    /** A write in a WITH clause, whose rows are those of its RETURNING clause. */
+    public record Write(DataStatement statement, boolean returnsRows) implements Body {}
+
     /** A query in parentheses. */
     public record Nested(QueryNode query) implements Body {}
 

@@ -93,7 +93,7 @@ class StatementParserTest {
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES)       | window frame
             SELECT x'31' IN (SELECT a FROM t)                        | string literal
             WITH RECURSIVE r AS (SELECT 1) TABLE r                   | WITH RECURSIVE
-            WITH d AS (DELETE FROM t RETURNING a) TABLE d            | data-modifying
+            SELECT (WITH d AS (DELETE FROM t) SELECT 1)              | data-modifying
             SELECT * FROM t TABLESAMPLE system (1)                   | TABLESAMPLE
             SELECT a INTO u FROM t                                   | SELECT INTO
             SELECT a[1:2] FROM t                                     | array slice

@@ -30,6 +30,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "foreign-keys.sql, false",
         "merge.sql, false",
         "merge.sql, true",
+        "writes-in-with.sql, false",
+        "writes-in-with.sql, true",
         "analytics.sql, false",
         "analytics.sql, true",
         "windows.sql, false",
