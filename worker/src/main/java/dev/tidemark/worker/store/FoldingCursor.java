@@ -11,13 +11,12 @@ final class FoldingCursor extends Cursor {
     }
 
     private final Cursor input;
-    private final @Nullable Fold fold;
+    private final Fold fold;
     private final KeyBuffer currentKey = new KeyBuffer();
     private byte[] firstValue = NO_BYTES;
     private boolean inputHasEntry;
 
-    /** Creates a cursor that combines values with {@code fold}, or keeps the first value of each key if that is null. */
-    FoldingCursor(Cursor input, @Nullable Fold fold) {
+    FoldingCursor(Cursor input, Fold fold) {
         this.input = input;
         this.fold = fold;
     }
@@ -36,9 +35,7 @@ final class FoldingCursor extends Cursor {
         copyInputEntry();
         inputHasEntry = input.next();
         while (inputHasEntry && currentKey.matchesKey(input)) {
-            if (fold != null) {
-                setValue(fold.apply(copyValue(), input.copyValue()));
-            }
+            setValue(fold.apply(copyValue(), input.copyValue()));
             inputHasEntry = input.next();
         }
         return true;

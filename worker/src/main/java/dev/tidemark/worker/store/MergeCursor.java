@@ -11,9 +11,19 @@ final class MergeCursor extends Cursor {
     /** The indexes of the inputs that have an entry, sorted by that entry. Inputs are few, so this beats a heap. */
     private final int[] order;
 
+    private final boolean skipsEqualKeys;
     private int activeCount;
 
+    /** Whether the first input is known to have a smaller key than the second. */
+    private boolean isFirstKeyUnique;
+
     MergeCursor(List<Cursor> inputs) {
+        this(inputs, false);
+    }
+
+    /** With {@code skipsEqualKeys}, only the earliest input with a key supplies it. No input may then repeat a key. */
+    MergeCursor(List<Cursor> inputs, boolean skipsEqualKeys) {
+        this.skipsEqualKeys = skipsEqualKeys;
         this.inputs = inputs.toArray(Cursor[]::new);
         this.order = new int[this.inputs.length];
     }
@@ -28,10 +38,10 @@ final class MergeCursor extends Cursor {
         activeCount = 0;
         for (int index = 0; index < inputs.length; index++) {
             inputs[index].restoreKey();
-            if (inputs[index].seek(targetKey, targetLength, targetTimestamp)) {
+            if (inputs[index].seek(targetKey, targetLength, skipsEqualKeys ? Long.MAX_VALUE : targetTimestamp)) {
                 System.arraycopy(order, 0, order, 1, activeCount++);
                 order[0] = index;
-                repositionFirstInput();
+                repositionInput(0);
             } else {
                 inputs[index].releaseKey();
             }
@@ -41,23 +51,37 @@ final class MergeCursor extends Cursor {
 
     @Override
     public boolean next() {
-        if (inputs[order[0]].next()) {
-            repositionFirstInput();
-        } else {
-            inputs[order[0]].releaseKey();
-            System.arraycopy(order, 1, order, 0, --activeCount);
+        while (skipsEqualKeys
+                && !isFirstKeyUnique
+                && activeCount > 1
+                && compareKeys(inputs[order[0]], inputs[order[1]]) == 0) {
+            inputs[order[1]].restoreKey();
+            advanceInput(1);
         }
+        advanceInput(0);
         return loadEntry();
     }
 
-    private void repositionFirstInput() {
-        int movedIndex = order[0];
+    private void advanceInput(int position) {
+        if (inputs[order[position]].next()) {
+            repositionInput(position);
+        } else {
+            inputs[order[position]].releaseKey();
+            System.arraycopy(order, position + 1, order, position, --activeCount - position);
+            isFirstKeyUnique = false;
+        }
+    }
+
+    private void repositionInput(int startPosition) {
+        int movedIndex = order[startPosition];
         Cursor moved = inputs[movedIndex];
-        int position = 0;
+        int position = startPosition;
+        isFirstKeyUnique = false;
         while (position + 1 < activeCount) {
             int otherIndex = order[position + 1];
             int comparison = compareKeys(moved, inputs[otherIndex]);
             if (comparison < 0 || (comparison == 0 && movedIndex < otherIndex)) {
+                isFirstKeyUnique = position == 0 && comparison < 0;
                 break;
             }
             order[position++] = otherIndex;

@@ -68,7 +68,9 @@ public final class Snapshot {
         if (cursors.size() == 1) {
             return cursors.getFirst();
         }
-        return new FoldingCursor(new MergeCursor(cursors), kind instanceof ValueKind.Additive ? kind::addDeltas : null);
+        return kind instanceof ValueKind.Additive
+                ? new FoldingCursor(new MergeCursor(cursors), kind::addDeltas)
+                : new MergeCursor(cursors, true);
     }
 
     /**

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,20 +22,22 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 class MergeCursorTest {
-    @Property(tries = 10, seed = "20270108", shrinking = ShrinkingMode.OFF)
-    void mergesAndSeeksLargeKeysAndValues(@ForAll long seed) throws IOException {
+    @Property(tries = 20, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    void mergesAndSeeksLargeKeysAndValues(@ForAll long seed, @ForAll boolean skipsEqualKeys) throws IOException {
         Random random = new Random(seed);
         Path path = Files.createTempDirectory("tidemark-merge");
         NavigableMap<Bytes, Bytes> expected = new TreeMap<>();
         try (RunDirectory directory = new RunDirectory(path, Set.of(), () -> 1 << 20)) {
             List<Cursor> inputs = new ArrayList<>();
             for (int index = 0; index < 4; index++) {
+                Set<Bytes> inputKeys = new HashSet<>();
                 DeltaBuffer buffer = new DeltaBuffer(0);
                 for (int remaining = random.nextInt(20); remaining > 0; remaining--) {
                     Bytes key = drawBytes(random);
                     ByteWriter delta = new ByteWriter(0);
                     DiffList.write(delta, drawBytes(random).getArray(), 1);
-                    if (expected.putIfAbsent(key, Bytes.wrap(delta.toByteArray())) == null) {
+                    boolean isNewKey = expected.putIfAbsent(key, Bytes.wrap(delta.toByteArray())) == null;
+                    if (inputKeys.add(key) && (isNewKey || skipsEqualKeys)) {
                         buffer.add(key.getArray(), delta.toByteArray());
                     }
                 }
@@ -43,7 +46,7 @@ class MergeCursorTest {
                 inputs.add(new RunCursor(DeltaRuns.writeBuffer(directory, options, buffer)));
             }
 
-            Cursor merged = new MergeCursor(inputs);
+            Cursor merged = new MergeCursor(inputs, skipsEqualKeys);
             for (int index = 0; index < 20; index++) {
                 Bytes lowerKey = drawBytes(random);
                 List<Map.Entry<Bytes, Bytes>> actual = new ArrayList<>();
