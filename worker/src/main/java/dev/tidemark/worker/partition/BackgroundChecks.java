@@ -69,6 +69,9 @@ final class BackgroundChecks {
 
     /** Checks each new stage against the writes before it, and the writes after a stage once its window has ended. */
     void startDueChecks(Map<Integer, StoredTable> tables, long since, long lastTimestamp) {
+        if (stageTimestampsByTableId.isEmpty()) {
+            return;
+        }
         for (Stage stage : uncheckedStages) {
             long windowStart = Math.max(since, stage.timestamp() - WINDOW_MICROS);
             if (windowStart < stage.timestamp() && tables.get(stage.tableId()) instanceof StoredTable table) {

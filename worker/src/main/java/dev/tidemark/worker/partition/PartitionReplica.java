@@ -195,16 +195,20 @@ public final class PartitionReplica implements AutoCloseable {
 
     /** Applies the control records of the started entry, and makes the entry visible unless the replica has failed. Apply thread only. */
     public void finishEntry(LogEntry entry, List<ControlRecord> controlRecords) {
+        boolean hasUpgrade = false;
+        boolean hasAdvancedRetention = false;
         for (ControlRecord record : controlRecords) {
             applyControlRecord(record, entry.lastTimestamp());
+            hasUpgrade |= record instanceof ControlRecord.DataUpgraded;
+            hasAdvancedRetention |= record instanceof ControlRecord.RetentionAdvanced;
         }
-        if (controlRecords.stream().anyMatch(ControlRecord.DataUpgraded.class::isInstance)) {
+        if (hasUpgrade) {
             tables.upgradeTables(horizon.since(), entry.lastTimestamp());
         }
         tables.startChecks(horizon.since(), entry.lastTimestamp());
         tables.rebuildDamagedTables(entry.lastTimestamp());
         // These records arrive once a second.
-        if (controlRecords.stream().anyMatch(ControlRecord.RetentionAdvanced.class::isInstance)) {
+        if (hasAdvancedRetention) {
             tables.rebuildKeyspacesThatFit(entry.lastTimestamp());
         }
         checkpointer.recordAppliedBytes(tables.finishEntry());

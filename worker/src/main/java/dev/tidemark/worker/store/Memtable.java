@@ -34,26 +34,26 @@ public final class Memtable implements Layer {
     private volatile boolean isOrderedByTime = true;
 
     Memtable(boolean hasHashTable) {
-        this(hasHashTable, false, 0, 0);
+        this(hasHashTable, false, 0);
     }
 
-    private Memtable(boolean hasHashTable, boolean hasPrefixTable, int expectedByteCount, int expectedKeyCount) {
+    private Memtable(boolean hasHashTable, boolean hasPrefixTable, int expectedKeyCount) {
         prefixTable = hasPrefixTable ? new PrefixTable() : null;
-        versions = new VersionBuffer(expectedByteCount);
+        versions = new VersionBuffer();
         orderedKeys = new KeySkipList(versions);
         hashTable = hasHashTable ? new VersionHashTable(versions, expectedKeyCount) : null;
     }
 
     static Memtable createForPrefixScans() {
-        return new Memtable(false, true, 0, 0);
+        return new Memtable(false, true, 0);
     }
 
     /**
-     * Returns an empty memtable with half of this one's size, so that it rarely copies its arrays and does not start full. It indexes
+     * Returns an empty memtable whose hash table has half of this one's size, so that it rarely grows and does not start full. It indexes
      * its prefixes if this one was scanned by prefix.
      */
     Memtable createSuccessor() {
-        return new Memtable(hashTable != null, hasPrefixScans, versions.getByteCount() / 2, versions.getKeyCount() / 2);
+        return new Memtable(hashTable != null, hasPrefixScans, versions.getKeyCount() / 2);
     }
 
     /** See {@link Keyspace#prefetchKeys}. */

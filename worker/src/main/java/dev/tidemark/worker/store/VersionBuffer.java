@@ -9,12 +9,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The versions of a {@link Memtable}, in the order of their arrival. A version is the offset of a record that holds its key
- * and its value, so reading one misses the processor's caches once. Keys are numbered in the order of their first version.
+ * The versions of a {@link Memtable}, in the order of their arrival. A version is the chunk and the offset of a record that holds its key
+ * and its value, so reading one misses the processor's caches once. Records are never copied, which would stall the apply thread for milliseconds.
+ * Keys are numbered in the order of their first version.
  * One thread writes, and any thread reads without locks.
  */
 final class VersionBuffer {
-    /** Ends a chain of versions. No record starts at this offset. */
+    /** Ends a chain of versions. No record has this address. */
     static final int NONE = 0;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -33,38 +34,43 @@ final class VersionBuffer {
     private static final int PREVIOUS_INSERTION = 28;
     private static final int KEY = 32;
 
-    private final int expectedByteCount;
+    private static final int OFFSET_BITS = 17;
+    private static final int MIN_CHUNK_BYTES = 256;
+
+    /** Only a chunk with a single record is larger. */
+    private static final int MAX_CHUNK_BYTES = 1 << OFFSET_BITS;
+
     // Both arrays are replaced by larger copies. An older copy holds all that was written before a reader loaded it.
-    private volatile byte[] records = Cursor.NO_BYTES;
+    // The first chunk is empty.
+    private volatile byte[][] chunks = {Cursor.NO_BYTES};
     private volatile int[] newestVersions = new int[1];
 
-    private int byteCount = NONE + 1;
+    private int chunkIndex;
+    private int chunkOffset;
+    private long chunkBytes;
+    private int byteCount;
     private int keyCount;
 
     /** The newest version that is no tombstone. Each such version links to the previous one, whatever its key. */
     private final AtomicInteger lastInsertion = new AtomicInteger(NONE);
 
-    /** The first version allocates {@code expectedByteCount} bytes. */
-    VersionBuffer(int expectedByteCount) {
-        this.expectedByteCount = expectedByteCount;
-    }
-
     /** Adds the version that follows {@code previous}, which is {@link #NONE} for a new key. A null value is a tombstone. */
     int appendVersion(byte[] key, long timestamp, byte @Nullable [] value, int previous) {
         int version = allocateRecord(KEY + key.length + (value == null ? 0 : value.length));
-        byte[] array = records;
-        int keyIndex = previous == NONE ? allocateKeyIndex() : getField(array, previous, KEY_INDEX);
+        byte[] array = getChunk(version);
+        int offset = getOffset(version);
+        int keyIndex = previous == NONE ? allocateKeyIndex() : getKeyIndex(previous);
         boolean startsSkip = previous == NONE || ThreadLocalRandom.current().nextInt(VERSION_SKIP_DISTANCE) == 0;
-        LONGS.set(array, version + TIMESTAMP, timestamp);
-        INTS.set(array, version + PREVIOUS_VERSION, previous);
-        INTS.set(array, version + DISTANT_VERSION, startsSkip ? previous : getField(array, previous, DISTANT_VERSION));
-        INTS.set(array, version + KEY_INDEX, keyIndex);
-        INTS.set(array, version + KEY_LENGTH, key.length);
-        INTS.set(array, version + VALUE_LENGTH, value == null ? Cursor.TOMBSTONE : value.length);
-        System.arraycopy(key, 0, array, version + KEY, key.length);
+        LONGS.set(array, offset + TIMESTAMP, timestamp);
+        INTS.set(array, offset + PREVIOUS_VERSION, previous);
+        INTS.set(array, offset + DISTANT_VERSION, startsSkip ? previous : getField(previous, DISTANT_VERSION));
+        INTS.set(array, offset + KEY_INDEX, keyIndex);
+        INTS.set(array, offset + KEY_LENGTH, key.length);
+        INTS.set(array, offset + VALUE_LENGTH, value == null ? Cursor.TOMBSTONE : value.length);
+        System.arraycopy(key, 0, array, offset + KEY, key.length);
         if (value != null) {
-            System.arraycopy(value, 0, array, version + KEY + key.length, value.length);
-            INTS.set(array, version + PREVIOUS_INSERTION, lastInsertion.getPlain());
+            System.arraycopy(value, 0, array, offset + KEY + key.length, value.length);
+            INTS.set(array, offset + PREVIOUS_INSERTION, lastInsertion.getPlain());
             lastInsertion.setRelease(version);
         }
         VERSIONS.setRelease(newestVersions, keyIndex, version);
@@ -82,67 +88,60 @@ final class VersionBuffer {
     }
 
     int getPreviousInsertion(int version) {
-        return getField(records, version, PREVIOUS_INSERTION);
+        return getField(version, PREVIOUS_INSERTION);
     }
 
     int getKeyIndex(int version) {
-        return getField(records, version, KEY_INDEX);
+        return getField(version, KEY_INDEX);
     }
 
     int getPreviousVersion(int version) {
-        return getField(records, version, PREVIOUS_VERSION);
+        return getField(version, PREVIOUS_VERSION);
     }
 
     /** Returns the newest version at or before {@code timestamp} in the chain that starts at {@code newest}, or {@link #NONE}. */
     int findVisibleVersion(int newest, long timestamp) {
-        byte[] array = records;
         int version = newest;
-        while (version != NONE && getTimestamp(array, version) > timestamp) {
-            int distant = getField(array, version, DISTANT_VERSION);
-            boolean skips = distant != NONE && getTimestamp(array, distant) > timestamp;
-            version = skips ? distant : getField(array, version, PREVIOUS_VERSION);
+        while (version != NONE && getTimestamp(version) > timestamp) {
+            int distant = getField(version, DISTANT_VERSION);
+            boolean skips = distant != NONE && getTimestamp(distant) > timestamp;
+            version = skips ? distant : getField(version, PREVIOUS_VERSION);
         }
         return version;
     }
 
     /** Loads the start of the record of {@code version}, which may span two cache lines. */
     int prefetchVersion(int version) {
-        byte[] array = records;
-        return array[version] + array[Math.min(version + KEY + Long.BYTES, array.length - 1)];
+        byte[] array = getChunk(version);
+        int offset = getOffset(version);
+        return array[offset] + array[Math.min(offset + KEY + Long.BYTES, array.length - 1)];
     }
 
     long getKeyPrefix(int version) {
-        byte[] array = records;
-        return Keys.getPrefix(array, version + KEY, getField(array, version, KEY_LENGTH));
+        return Keys.getPrefix(getChunk(version), getOffset(version) + KEY, getField(version, KEY_LENGTH));
     }
 
     int compareKey(int version, byte[] key, int keyLength) {
-        byte[] array = records;
-        return Keys.compare(array, version + KEY, getField(array, version, KEY_LENGTH), key, 0, keyLength);
+        return compareKey(version, key, 0, keyLength);
     }
 
     int compareKeys(int leftVersion, int rightVersion) {
-        byte[] array = records;
-        return Keys.compare(
-                array,
-                leftVersion + KEY,
-                getField(array, leftVersion, KEY_LENGTH),
-                array,
-                rightVersion + KEY,
-                getField(array, rightVersion, KEY_LENGTH));
+        return compareKey(
+                leftVersion, getChunk(rightVersion), getOffset(rightVersion) + KEY, getField(rightVersion, KEY_LENGTH));
     }
 
     /** Makes {@code version} the current entry of {@code cursor}. */
     void loadVersion(int version, Cursor cursor) {
-        byte[] array = records;
-        int keyLength = getField(array, version, KEY_LENGTH);
+        byte[] array = getChunk(version);
+        int offset = getOffset(version);
+        int keyLength = (int) INTS.get(array, offset + KEY_LENGTH);
         cursor.key = Keys.ensureCapacity(cursor.key, keyLength);
-        System.arraycopy(array, version + KEY, cursor.key, 0, keyLength);
+        System.arraycopy(array, offset + KEY, cursor.key, 0, keyLength);
         cursor.keyLength = keyLength;
-        cursor.timestamp = getTimestamp(array, version);
+        cursor.timestamp = (long) LONGS.get(array, offset + TIMESTAMP);
         cursor.value = array;
-        cursor.valueOffset = version + KEY + keyLength;
-        cursor.valueLength = getField(array, version, VALUE_LENGTH);
+        cursor.valueOffset = offset + KEY + keyLength;
+        cursor.valueLength = (int) INTS.get(array, offset + VALUE_LENGTH);
     }
 
     /** Returns the bytes in use. For threads other than the writer it is an estimate, as is {@link #getKeyCount}. */
@@ -151,20 +150,34 @@ final class VersionBuffer {
     }
 
     long getHeapBytes() {
-        return records.length + (long) newestVersions.length * Integer.BYTES;
+        return chunkBytes + (long) newestVersions.length * Integer.BYTES;
     }
 
     int getKeyCount() {
         return keyCount;
     }
 
+    private int compareKey(int version, byte[] key, int keyOffset, int keyLength) {
+        byte[] array = getChunk(version);
+        int offset = getOffset(version);
+        return Keys.compare(array, offset + KEY, (int) INTS.get(array, offset + KEY_LENGTH), key, keyOffset, keyLength);
+    }
+
     private int allocateRecord(int length) {
-        int offset = byteCount;
-        byteCount = Math.addExact(offset, length);
-        if (byteCount > records.length) {
-            records = Arrays.copyOf(records, Math.max(byteCount, Math.max(expectedByteCount, 2 * records.length)));
+        if (length > chunks[chunkIndex].length - chunkOffset) {
+            byte[] chunk = new byte[Math.max(length, Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES))];
+            if (++chunkIndex == chunks.length) {
+                chunks = Arrays.copyOf(chunks, 2 * chunkIndex);
+            }
+            // Readers learn of a version only after it is complete, which also publishes its chunk.
+            chunks[chunkIndex] = chunk;
+            chunkOffset = 0;
+            chunkBytes += chunk.length;
         }
-        return offset;
+        int version = Math.multiplyExact(chunkIndex, MAX_CHUNK_BYTES) + chunkOffset;
+        chunkOffset += length;
+        byteCount = Math.addExact(byteCount, length);
+        return version;
     }
 
     private int allocateKeyIndex() {
@@ -174,11 +187,19 @@ final class VersionBuffer {
         return keyCount++;
     }
 
-    private static int getField(byte[] array, int version, int field) {
-        return (int) INTS.get(array, version + field);
+    private byte[] getChunk(int version) {
+        return chunks[version >>> OFFSET_BITS];
     }
 
-    private static long getTimestamp(byte[] array, int version) {
-        return (long) LONGS.get(array, version + TIMESTAMP);
+    private static int getOffset(int version) {
+        return version & (MAX_CHUNK_BYTES - 1);
+    }
+
+    private int getField(int version, int field) {
+        return (int) INTS.get(getChunk(version), getOffset(version) + field);
+    }
+
+    private long getTimestamp(int version) {
+        return (long) LONGS.get(getChunk(version), getOffset(version) + TIMESTAMP);
     }
 }
