@@ -80,6 +80,9 @@ public final class Stage {
     /** With many partitions and tables, the chunks are sent before they are full. */
     private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
+    /** The throttle counts this many times the bytes of a write that workers evaluate. Their scans outrun any client, and load every replica. */
+    private static final int EVALUATED_BYTE_WEIGHT = 3;
+
     private static final int UNVALIDATED_KEY_BYTES = 64;
     private static final int RESERVATION_STEP_BYTES = 1 << 16;
 
@@ -113,6 +116,7 @@ public final class Stage {
     private long unpreparedBytes;
     private long nextSendNanos;
     private boolean inSecondPart;
+    private int byteWeight = 1;
     private long peakBufferedBytes;
     private long pendingBytes;
     private long minLatencyNanos = Long.MAX_VALUE;
@@ -167,6 +171,7 @@ public final class Stage {
 
     /** Adds the result of a worker. The next validation checks the whole stage, because its keys are not known. */
     public void addChanges(EncodedChanges changes, Catalog catalog) {
+        byteWeight = EVALUATED_BYTE_WEIGHT;
         changes.newKeyBounds()
                 .forEach((tableId, bounds) ->
                         newKeys.addKeyRange(newKeyTables.computeIfAbsent(tableId, catalog::getTable), bounds));
@@ -455,7 +460,7 @@ public final class Stage {
             cluster.platform().sleep(nextSendNanos - nowNanos, cancellation.get());
         }
         nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_THROTTLE_CREDIT_NANOS)
-                + stages.throttle().getSendNanos(byteCount, nowNanos);
+                + stages.throttle().getSendNanos(byteWeight * byteCount, nowNanos);
     }
 
     /** A refusal for lack of disk space may be old, so the chunk is then sent once more. */
