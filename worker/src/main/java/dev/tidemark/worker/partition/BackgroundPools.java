@@ -30,7 +30,7 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
 
     private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
-    private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 64;
+    private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 256;
     private static final long EXPEDITED_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */

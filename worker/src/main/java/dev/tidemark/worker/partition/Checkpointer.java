@@ -32,13 +32,18 @@ final class Checkpointer {
     /** The interval while space is low, or a checkpoint would free much of it or allow staged commits to be merged. */
     private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Under foreground load the random interval is only divided by this, or a large commit would make all replicas write at once. */
+    private static final int LOADED_INTERVAL_DIVISOR = 2;
+
     private static final long MAX_GARBAGE_BYTES = 32 << 20;
     /** Staged commits that start a checkpoint at once, and that make the apply thread wait for the previous one. */
     private static final int MAX_UNMERGED_STAGES = 32;
 
     private static final int MAX_UNFLUSHED_STAGES = 256;
-    /** Measuring the memtables visits every keyspace, so it is repeated only after this many bytes of log. */
+    /** Measuring the memtables visits every keyspace, so it is repeated only after this many bytes of log, and after a share of their limit. */
     private static final long MEASUREMENT_INTERVAL_BYTES = 64 << 10;
+
+    private static final int MEASUREMENTS_PER_LIMIT = 64;
 
     private final ReplicaTasks tasks;
     private final TableSet tables;
@@ -109,12 +114,13 @@ final class Checkpointer {
         long garbageBytes = tasks.directory().getGarbageBytes();
         boolean hasNewStaleCommit =
                 tables.getStaleCommitCount() > durableManifest.staleCommits().size();
-        boolean isUrgent = committedStageCount > 0
-                || garbageBytes > MAX_GARBAGE_BYTES
+        boolean isUseful = committedStageCount > 0 || garbageBytes > MAX_GARBAGE_BYTES;
+        boolean isUrgent = (isUseful && !tasks.pools().mayPaceCheckpoints())
                 || hasNewStaleCommit
                 || tasks.pools().getDiskSpace().getPressure() != DiskSpace.Pressure.NONE;
+        long dueNanos = isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos / (isUseful ? LOADED_INTERVAL_DIVISOR : 1);
         boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0 || hasNewStaleCommit;
-        boolean isTimerDue = System.nanoTime() - lastStartNanos >= (isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos);
+        boolean isTimerDue = System.nanoTime() - lastStartNanos >= dueNanos;
         if (hasChanged && (isTimerDue || isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES)) {
             start(timestamp, horizon);
         }
@@ -128,11 +134,11 @@ final class Checkpointer {
     }
 
     private boolean isOverMemoryLimit() {
-        if (unmeasuredBytes < MEASUREMENT_INTERVAL_BYTES) {
+        long limitBytes = tasks.pools().getMemtableLimitBytes();
+        if (unmeasuredBytes < Math.max(MEASUREMENT_INTERVAL_BYTES, limitBytes / MEASUREMENTS_PER_LIMIT)) {
             return false;
         }
         unmeasuredBytes = 0;
-        long limitBytes = tasks.pools().getMemtableLimitBytes();
         if (!lastCheckpoint.isDone() && getMemtableBytes() > 2 * limitBytes) {
             awaitLastCheckpoint();
         }

@@ -5,6 +5,15 @@ import java.util.List;
 /** Chooses adjacent layers to merge. It is size-tiered, so an entry is rewritten a logarithmic number of times. */
 final class CompactionPolicy {
     private static final int MIN_MERGE_WIDTH = 4;
+
+    /** Look-ups skip layers whose keys ascend with time by their bounds, and a merge only concatenates them, so this many count as one. */
+    private static final int ASCENDING_LAYERS_PER_LAYER = 3;
+
+    /** The tiers of a large keyspace have up to about this many layers when no merge is due. */
+    private static final int NORMAL_LAYER_COUNT = 11;
+
+    /** A layer whose older versions take this many times the size of its newest ones awaits their expiry. */
+    private static final int SUPERSEDED_RATIO = 3;
     /** A layer joins a merge if it is at most this many times as large as the newer layers of that merge together. */
     private static final int SIZE_RATIO = 2;
     /** Smaller layers count as this size, because their cost to readers is not related to their size. */
@@ -61,13 +70,16 @@ final class CompactionPolicy {
             return stored;
         }
         long entryCount = countEntries(stored);
+        boolean mayAwaitExpiry = stored.size() < NORMAL_LAYER_COUNT;
         for (int start = 0, end = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
             end = Math.max(start, end);
-            while (end < stored.size() && !isRetainedLargeDeletion(stored.get(end), entryCount, horizon)) {
+            while (end < stored.size()
+                    && !isRetainedLargeDeletion(stored.get(end), entryCount, horizon)
+                    && !(mayAwaitExpiry && isMostlyRetainedVersions(stored.get(end), horizon))) {
                 end++;
             }
             List<Layer> tier = start == end ? List.of() : selectTier(stored.subList(start, end));
-            if (tier.size() >= MIN_MERGE_WIDTH) {
+            if (countWeightedLayers(tier) >= MIN_MERGE_WIDTH) {
                 return tier;
             }
         }
@@ -93,9 +105,37 @@ final class CompactionPolicy {
         List<Layer> inputs = stored.subList(stored.indexOf(purgeable.getFirst()), stored.size());
         long deletedCount = deletions.estimateDeletedCount(inputs, horizon.since());
         boolean isDue = pressure == DiskSpace.Pressure.NONE
-                ? 2 * deletedCount >= countEntries(inputs) || PURGE_RATIO * deletedCount >= countEntries(stored)
+                ? 4 * deletedCount >= 3 * countEntries(inputs) || PURGE_RATIO * deletedCount >= countEntries(stored)
                 : LOW_SPACE_GARBAGE_RATIO * deletedCount >= countEntries(inputs);
         return isDue ? inputs : List.of();
+    }
+
+    /** Returns by how many layers the merges of {@code stored} are behind. */
+    static int countExcessLayers(List<Layer> stored) {
+        return Math.max(0, countWeightedLayers(stored) - NORMAL_LAYER_COUNT);
+    }
+
+    private static int countWeightedLayers(List<Layer> newestFirst) {
+        int ascendingCount = 0;
+        for (int index = 1; index < newestFirst.size(); index++) {
+            if (newestFirst.get(index - 1) instanceof RunLayer newer
+                    && newestFirst.get(index) instanceof RunLayer older
+                    && newer.newest().ascendsFrom(older.newest())) {
+                ascendingCount++;
+            }
+        }
+        return newestFirst.size() - ascendingCount + ascendingCount / ASCENDING_LAYERS_PER_LAYER;
+    }
+
+    /** Merging such a layer now would rewrite the versions that are dropped as a whole file once {@code since} has passed it. */
+    private static boolean isMostlyRetainedVersions(Layer layer, Horizon horizon) {
+        return layer instanceof RunLayer runs
+                && runs.maxTimestamp() > horizon.since()
+                && runs.superseded() instanceof Run superseded
+                && superseded.getByteCount()
+                        > Math.max(
+                                MIN_LAYER_BYTES,
+                                SUPERSEDED_RATIO * runs.newest().getByteCount());
     }
 
     private static long countEntries(List<Layer> layers) {

@@ -1,6 +1,5 @@
 package dev.tidemark.worker.store;
 
-import com.google.common.primitives.Ints;
 import dev.tidemark.core.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keyspace {
     private static final int MAX_STORED_LAYER_COUNT = 256;
-    private static final int MAX_DEFERRED_LAYER_COUNT = 12;
 
-    /** The tiers of a large keyspace have about this many layers when no merge is due. */
-    private static final int NORMAL_LAYER_COUNT = 10;
     /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
     private static final long MAX_SMALL_OUTPUT_BYTES = 1 << 20;
 
@@ -362,15 +358,14 @@ public final class Keyspace {
     public int getBacklogLevel() {
         return options.isTimeOrdered() || dropped
                 ? 0
-                : Ints.max(
-                        0,
-                        getStoredLayers().size() - NORMAL_LAYER_COUNT,
+                : Math.max(
+                        CompactionPolicy.countExcessLayers(getStoredLayers()),
                         deletions.listUnfinished().size() - 1);
     }
 
     /** Returns whether layers have been added so much faster than they are merged that writes should wait. */
     public boolean hasCompactionBacklog() {
-        return hasMoreLayersThan(MAX_STORED_LAYER_COUNT);
+        return !options.isTimeOrdered() && !dropped && getStoredLayers().size() > MAX_STORED_LAYER_COUNT;
     }
 
     /** Releases all runs. Readers that already hold a pin can finish. */
@@ -447,8 +442,7 @@ public final class Keyspace {
                         || !purged.isEmpty()
                         || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
         if (directory.tryClaimSpace(
-                outputBytes,
-                freesSpace || hasMoreLayersThan(MAX_DEFERRED_LAYER_COUNT) || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
+                outputBytes, freesSpace || getBacklogLevel() > 1 || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
             return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
         }
         // A merge of newer layers may fit.
@@ -483,10 +477,6 @@ public final class Keyspace {
                 target.buildSums(inputs, options.kind());
             }
         });
-    }
-
-    private boolean hasMoreLayersThan(int layerCount) {
-        return !options.isTimeOrdered() && !dropped && getStoredLayers().size() > layerCount;
     }
 
     /** Returns the layers that are older than every memtable. */

@@ -50,6 +50,8 @@ public final class Run {
     private final int prefixWordCount;
     private final long firstKeyPrefix;
     private final long lastKeyPrefix;
+    /** The prefix of a key that about seven eighths of the entries precede. */
+    private final long lateKeyPrefix;
 
     private final Summary summary;
     private final AtomicInteger ownerCount = new AtomicInteger();
@@ -118,6 +120,8 @@ public final class Run {
         bloomWordCount = summary.bloomWordCount();
         prefixWordCount = summary.prefixWordCount();
         firstKeyPrefix = summary.blockCount() == 0 ? 0 : blockIndex.getPrefix(0);
+        lateKeyPrefix =
+                summary.blockCount() < 8 ? -1 : blockIndex.getPrefix(summary.blockCount() - summary.blockCount() / 8);
         lastKeyPrefix = Keys.getPrefix(
                 summary.lastKey().getArray(), 0, summary.lastKey().getLength());
     }
@@ -219,6 +223,11 @@ public final class Run {
             return false;
         }
         return mightContainHash(keyHash, bloomWordCount);
+    }
+
+    /** Returns true only if all keys of this run follow nearly all keys of {@code other}. */
+    boolean ascendsFrom(Run other) {
+        return Long.compareUnsigned(firstKeyPrefix, other.lateKeyPrefix) > 0;
     }
 
     boolean mightContainPrefix(ScanPrefix prefix) {

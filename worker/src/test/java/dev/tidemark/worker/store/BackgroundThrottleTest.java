@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -30,7 +31,8 @@ class BackgroundThrottleTest {
     enum Release {
         URGENCY,
         END_OF_FOREGROUND_LOAD,
-        BACKLOG
+        BACKLOG,
+        LASTING_DEMAND
     }
 
     @BeforeEach
@@ -81,6 +83,8 @@ class BackgroundThrottleTest {
             case URGENCY -> isUrgent.set(true);
             case END_OF_FOREGROUND_LOAD -> throttle.updateLimit(false, NEGLIGIBLE_LEVEL);
             case BACKLOG -> throttle.updateLimit(true, 10);
+            case LASTING_DEMAND ->
+                IntStream.range(0, 10_000).forEach(_ -> throttle.updateLimit(true, NEGLIGIBLE_LEVEL));
         }
         await().until(result::isDone);
         assertThat(result).isCompletedWithValue(true);
