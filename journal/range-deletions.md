@@ -83,9 +83,9 @@ The merge that frees the rows follows only when the history has expired, and was
 
 Open:
 
-- In the second run, two of five sweeps were followed after 7 s by one stall of 180 to 310 ms. That is when a checkpoint writes the pass's runs to the disk that the log shares. I have not traced it.
-- `range-deletions-throttle.patch` lets the throttle count the bytes of a write that workers evaluate three times. The throttled sweep above suggests that it halves the p99 beside a
-  large UPDATE, which would then take up to three times as long. The run that should have compared both timed out, so it is not applied.
+- In the second run, two of five sweeps were followed after 7 s by one stall of 180 to 310 ms. I suspected a checkpoint, but it was [the generator's collector](background-throttle.md).
+- A patch that is now [applied](background-throttle.md) lets the throttle count the bytes of a write that workers evaluate three times. The throttled sweep above suggests that it halves the p99 beside a
+  large UPDATE, which would then take up to three times as long. The run that should have compared both timed out.
 - Merges still rewrite layers whose keys ascend. A purge rewrites the oldest layers once half of their rows are deleted, and never drops a run by its bounds alone.
 - A DELETE inside BEGIN, with RETURNING, or on a table with a UNIQUE constraint still stores its rows, so `MAX_DELETION_SPACE_BYTES` stays.
 

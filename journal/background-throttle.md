@@ -1,0 +1,69 @@
+# Background work and the latency after a sweep
+
+## Problem
+
+[Range deletions](range-deletions.md) made the sweep five times faster, and the seconds after it worse. `freight` at test scale on nine nodes and 32 idle
+vCPUs, three alternating runs with one sweep each, steal 0.03 to 0.5 cores:
+
+| p99, ms | 0.4.0 (f57e06cf) | With range deletions (29c0bd26) |
+|---|---|---|
+| Correction, steady | 14.9, 7.9, 7.6 | 11.9, 8.8, 6.7 |
+| Read by key | 8.7, 6.5, 6.4 | 5.2, 4.6, 4.2 |
+| Correction in the sweep | 50, 44, 54 | 33, 24, 30 |
+| Correction after it | 24, 16, 17 | **73, 67, 47** |
+| Hold writers in the sweep | 146, 163, 80 | 115, 116, 79 |
+| Hold writers after it | 129, 65, 59 | **242, 235, 156** |
+| Sweep, s | 4.1, 4.0, 3.6 | 0.51, 0.85, 0.89 |
+
+The goals are 10 ms for corrections and 20 ms for hold writers.
+
+## Causes
+
+Each second's latencies were joined with the CPU time of each thread (`/proc/PID/task/TID/schedstat`), the disk's counters and the kernel stacks of
+blocked threads. Flight Recorder listed the deoptimizations. These runs had the rates and the holds of test scale, and 6 million shipments and events.
+
+| Cause | Evidence |
+|---|---|
+| **The generator's collector** made the stalls of 200 to 580 ms | Each fell on one of its first two cycles, with 1 to 2 more CPU seconds in its process. With a fixed and pre-touched heap, none of four runs had one. The p99 after a sweep of the unchanged server fell from 64 to 36 ms (one run each) |
+| **Background work took 4 to 7 cores** beside a load of 19 to 20 | The pass had 2.2 cores for 5 s, the check of the row count up to 4, and the merges after a reload of the holds 3. The pacer estimated time from bytes, and covered neither flushes nor the pass's sorts |
+| **Page faults lifted the limits** | Four faults in 100 ms moved all reads to a pool, where they did not count as foreground load. The pass then took 4 cores instead of 2. Seen only on a busy machine |
+| **Every replica wrote a checkpoint at once**, right after the commit | 350 to 570 MB/s for two seconds after a reload, to the disk that the logs share |
+| **The first sweep of a process deoptimizes its hot paths** | Within 100 ms: `Memtable.put`, `Snapshot.get`, `Keyspace.createMask`, `CommitRound` and about 25 others, nearly all for a branch that was never taken. The compilers then use 3 cores, and that second has a p99 of 35 ms |
+| **The hold writers are load**, and nothing else | They double the commits, and take 2 to 3 cores. Once compiled, a second with them and without background work has a p99 of 9 to 10 ms, against a steady 9. The 13 to 18 ms of earlier runs included their cold code, and the generator's count of 5 million rows just before they start |
+
+Wrong guess: the file system is mounted with `discard`, so I suspected the deletion of large runs. Unlinking 512 MB delayed a concurrent `fdatasync` by 5 ms at most, and
+no thread of a log was ever seen blocked for 30 ms.
+
+## Design
+
+`BackgroundThrottle` has one rule: under foreground load, all work that no statement waits for shares a thirty-second of the worker's processors. A task pauses
+between the blocks of the runs that it reads or writes, so no task has to pass a pacer along or estimate its cost.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is charged | Elapsed time, so a busy processor or disk slows the work further | Bytes, which were wrong by a factor of two or more; CPU time, which ignores the disk |
+| Falling behind | The share doubles with each excess layer, and grows by a factor of two in 30 s of continuous use | Lifting the limit at 12 layers, which turns a backlog into a burst. Layers alone, because a peak load would then always read 12 layers instead of 6 |
+| Slice | 1 ms | 0.5 ms, at which parking took 4 to 18% of a task's time |
+| Deoptimizations | Left | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. The first second had 23 ms instead of 35, and the compilers half the work, but the apply threads needed 15% more CPU time always (one run) |
+
+One run each with two sweeps and 8 s after each, all with the generator's heap fixed. The second sweep follows a reload of 5 million holds.
+
+| p99, ms | Steal | Steady | In a sweep; after it | Hold writers in it; after it |
+|---|---|---|---|---|
+| 29c0bd26 | 1.08 | 18.4 | 30; 36 | 73; 283 |
+| The throttle, with slices of 0.5 ms | 0.10 | 9.0 | 31; 18 | 58; 27 |
+| That, without speculation on untaken branches | 0.02 | 9.2 | 25; 16 | 42; 16 |
+
+The first row's steal overstates the gain. In a further pair with the generator's default heap, the throttled run had the steal (0.96 against 0.25), and 29 and 86 ms after a sweep against 64 and 471.
+
+## Less background work
+
+Merges of a keyspace with 100 flushes, in `CompactionPolicyTest`. The figure is the bytes that merges read, divided by those flushed.
+
+| Change | Before | After | Most layers, before and after |
+|---|---|---|---|
+| Layers whose keys ascend count a third | 3.3 | 2.5 | 6; 11 |
+| A layer that is mostly retained versions waits until they expire, as in every aggregate of a view | 2.9 | 0.09 | 3; 9 |
+
+A purge now waits until three quarters of its input are deleted, instead of half, which by arithmetic rewrites a third as much. A layer of several disjoint runs would
+avoid rewriting ascending keys altogether. It needs a new manifest format and a rule for runs that overlap at their ends, and was not built.
