@@ -40,3 +40,29 @@ The second layout has 9 more machines, and allowed each gateway 4 calls for read
 The leader's zone was cut off and lost power at 50,000 corrections/s, 100,000 reads/s and 400,000 events/s, in the first layout. Nothing was lost. The election took 0.6 s, the corrections' backlog was gone after 6 s, and that of ingest after 14 s.
 The longest correction took 9.7 s, [in the client's timeouts](load-generator.md#several-generators). The nodes took 15 to 29 s to start and about 10 s to replay a minute of log. Sessions do not return to restarted gateways, so the rest of that run had 16:
 a burst of 1,000,000 events/s reached 850,000, and a sweep took 1.5 s.
+
+## Scaling: question
+
+Do point UPDATEs and reads reach 85% of linear from 6 to 24 workers? One machine has no cores for 24 workers. As in the measurement of 0.3.0, a worker has 4 cores and is a gateway, with 384 sessions.
+There are two generators for every three workers, twice as many as then, because one machine's network carries only about 50,000 requests/s.
+
+## Scaling: results
+
+The build was 1bd951f1. Each figure is one run of 20 s after 30 s of warm-up, summed over the generators; the gateways' counters agree within 4%. All verified. The workers' steal was 0.2 to 0.3 cores at the median and up to 1.3, and with 24 workers the followers had 1.7.
+
+| Workers | Point UPDATEs/s | Point reads/s | A worker's busy cores, of 4 | Ping between workers, p50 | Sequencer thread |
+|---|---|---|---|---|---|
+| 6 | 92,000 | 152,000 | 2.6 | 2.8 ms | 27% |
+| 24 | 264,000 | 417,000 | 2.5 | 4.3 ms | 48% |
+
+That is 72% and 69% of linear, and **misses the 85%**. Neither the workers' cores nor the leader were saturated. With a fixed number of sessions per worker the rate is the inverse of the latency, and that grew with the cluster: half of the
+reads are local with 6 workers and an eighth with 24, and each remote one takes a round trip on a slower network. A worker sent and received 35,000 packets/s at both sizes with UPDATEs, and 57,000 and 48,000 with reads.
+More sessions were not tried.
+
+## Second run: questions
+
+1. With combined look-ups, polling loops and the balanced generators, which fraction of the peak day meets the goal on 300 million rows, and how much of the miss does a probe without work have?
+2. Does the full rate hold for five minutes, with the burst and the sweep?
+3. Do corrections resume within 3 s of a zone's loss, now that clients share their timeouts?
+
+It needs the most machines that the target allows, because packets per machine were the limit: 3 log replicas, 12 workers, 18 gateways and 15 generators.
