@@ -153,18 +153,19 @@ public final class EncodedChange {
 
     /** The same for the new row. */
     public boolean writeNewKey(ByteWriter key, int[] columns) {
-        if ((flags & PATCH_BIT) == 0) {
-            return writeKey(key, columns, array, newRowOffset, newRowLength);
+        return (flags & PATCH_BIT) == 0
+                ? writeKey(key, columns, array, newRowOffset, newRowLength)
+                : writeKey(key, columns, copyNewRow(openNewRow()), 0, newRowLength);
+    }
+
+    /** Returns true only if both rows are present and have the same values in {@code columns}. It examines only a patch. */
+    public boolean keepsColumns(int[] columns) {
+        boolean isKept = (flags & PATCH_BIT) != 0;
+        for (int index = 0; isKept && index < columns.length; index++) {
+            ByteReader value = openValue(array, oldRowOffset, oldRowLength, columns[index]);
+            isKept = !RowPatch.replacesValue(openNewRow(), value.getPosition() - oldRowOffset);
         }
-        // Most updates keep the indexed columns, and the sequencer then need not build the new row.
-        for (int column : columns) {
-            ByteReader value = openValue(array, oldRowOffset, oldRowLength, column);
-            if (RowPatch.replacesValue(openNewRow(), value.getPosition() - oldRowOffset)) {
-                value = openValue(copyNewRow(openNewRow()), 0, newRowLength, column);
-            }
-            KeyCodec.writeEncodedValue(key, value);
-        }
-        return true;
+        return isKept;
     }
 
     public RowChange decode() {

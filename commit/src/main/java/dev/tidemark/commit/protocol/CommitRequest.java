@@ -44,6 +44,11 @@ public record CommitRequest(
         @Nullable ReservationRequest reservation,
         @Nullable RowLocks locks)
         implements SequencerRequest {
+    /** The shared empty collections here and in the components spare the sequencer a cache miss each. */
+    public CommitRequest {
+        plans = plans.isEmpty() ? Map.of() : plans;
+    }
+
     /** Returns the carried reads with their rows, in a new list. */
     public List<CarriedRead> decodeCarriedReads() {
         return CarriedReadCodec.decodeReads(reads.carried().encoded(), statements);
@@ -77,6 +82,12 @@ public record CommitRequest(
             List<ReadSpec> validated,
             @Nullable QueueHead head,
             Map<ReadSpec, QueueHead.Refill> refills) {
+        public Reads {
+            live = live.isEmpty() ? List.of() : live;
+            validated = validated.isEmpty() ? List.of() : validated;
+            refills = refills.isEmpty() ? Map.of() : refills;
+        }
+
         public Reads(Folding folding, CarriedReads carried, List<ReadSpec> live, List<ReadSpec> validated) {
             this(folding, carried, live, validated, null, Map.of());
         }

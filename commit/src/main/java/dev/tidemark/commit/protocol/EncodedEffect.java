@@ -15,6 +15,10 @@ import java.util.List;
  * @param storedBytes the {@link ChangeCursor#estimateStoredBytes} of {@code changes}, which would cost the sequencer a pass over them
  */
 public record EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds, long storedBytes) {
+    public EncodedEffect {
+        bounds = bounds.isEmpty() ? List.of() : bounds;
+    }
+
     public EncodedEffect(Bytes changes, Bytes output, List<ColumnBounds> bounds) {
         this(changes, output, bounds, ChangeCursor.estimateStoredBytes(changes));
     }

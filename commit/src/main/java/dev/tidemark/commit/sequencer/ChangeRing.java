@@ -119,6 +119,11 @@ final class ChangeRing {
         nextSequence++;
     }
 
+    /** Loads the head of a bucket into the cache. The result is meaningless. */
+    int prefetchBucket(int tableId, int keyHash) {
+        return (int) buckets.getNewest(keyHash + tableId, nextSequence);
+    }
+
     void startSpeculation() {
         firstSpeculativeSequence = nextSequence;
     }

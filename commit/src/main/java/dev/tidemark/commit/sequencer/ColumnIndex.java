@@ -215,7 +215,7 @@ final class ColumnIndex {
         keys.reset();
         boolean hasOldKey = change.writeOldKey(keys, columns);
         int oldEnd = keys.getLength();
-        boolean hasNewKey = change.writeNewKey(keys, columns);
+        boolean hasNewKey = !change.keepsColumns(columns) && change.writeNewKey(keys, columns);
         byte[] array = keys.getArray();
         if (hasOldKey) {
             batchSequences[newCount] = sequence;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,16 @@ final class ContentionTracker {
 
     private static final int REPORTED_KEY_COUNT = 100;
 
+    /** Beyond this many conflicts between two calls of {@link #decayCounts}, it counts a sample, because each count misses the cache. */
+    private static final int MAX_EXACT_COUNT = 4096;
+
+    private static final int SAMPLE_WEIGHT = 16;
+
     private final Map<Key, Counter> counters = new ConcurrentHashMap<>();
     private long keyBytes;
+
+    /** Updated without synchronization, because it only decides when sampling starts. */
+    private int exactCount;
 
     /** Every fold looks one up, and the derived methods of a record are slower. */
     private record Key(int tableId, Bytes primaryKey) {
@@ -42,26 +51,39 @@ final class ContentionTracker {
 
     /** Counts a conflict on the row with {@code primaryKey}, of which {@code row} is any version. */
     void recordConflict(TableDefinition table, Bytes primaryKey, Row row) {
+        int weight = 1;
+        if (exactCount < MAX_EXACT_COUNT) {
+            exactCount++;
+        } else if (ThreadLocalRandom.current().nextInt(SAMPLE_WEIGHT) == 0) {
+            weight = SAMPLE_WEIGHT;
+        } else {
+            return;
+        }
         Key key = new Key(table.id(), primaryKey);
         if (counters.get(key) instanceof Counter counter) {
-            counter.count().incrementAndGet();
+            counter.count().addAndGet(weight);
         } else {
-            addKey(key, table, row);
+            addKey(key, table, row, weight);
         }
     }
 
-    private synchronized void addKey(Key key, TableDefinition table, Row row) {
+    private synchronized void addKey(Key key, TableDefinition table, Row row, int weight) {
         while (counters.size() >= MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES) {
             halveCounts();
         }
         keyBytes += key.primaryKey().getLength();
         @Nullable Object[] values = new Object[table.primaryKey().size()];
         Arrays.setAll(values, index -> row.get(table.primaryKey().get(index)));
-        counters.put(key, new Counter(Row.of(values), new AtomicLong(1)));
+        counters.put(key, new Counter(Row.of(values), new AtomicLong(weight)));
     }
 
     /** Halves every count, so that old conflicts fade. */
-    synchronized void halveCounts() {
+    synchronized void decayCounts() {
+        exactCount = 0;
+        halveCounts();
+    }
+
+    private void halveCounts() {
         counters.values().removeIf(counter -> counter.count().updateAndGet(value -> value / 2) == 0);
         keyBytes = counters.keySet().stream()
                 .mapToLong(key -> key.primaryKey().getLength())

@@ -31,6 +31,10 @@ final class IdMarkers {
         horizon = timestamp;
     }
 
+    int prefetchBucket(int idHash) {
+        return ring.prefetchBucket(TABLE_ID, idHash);
+    }
+
     void markId(int idHash, long timestamp) {
         ring.appendMarker(TABLE_ID, idHash, timestamp);
     }

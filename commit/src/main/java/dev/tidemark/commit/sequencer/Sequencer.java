@@ -69,6 +69,10 @@ public final class Sequencer {
     /** The entries that have been appended while the first of {@link #pendingChunks} waited. */
     private int passedEntryCount;
 
+    /** Keeps the compiler from removing the loads of {@link Submission#prefetchRequests}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
+
     private long lastDecayMicros;
     private volatile long tailSpanMicros;
 
@@ -158,6 +162,7 @@ public final class Sequencer {
         if (!submissions.isEmpty()) {
             entryWriter.skipToClock();
         }
+        prefetchChecksum += Submission.prefetchRequests(submissions, tail);
         boolean usesShards = submissions.size() >= minRunLength;
         for (int index = 0; index < submissions.size(); ) {
             int endIndex = index;
@@ -231,7 +236,7 @@ public final class Sequencer {
         }
         if (nowMicros - lastDecayMicros >= CONTENTION_HALF_LIFE_MICROS) {
             lastDecayMicros = nowMicros;
-            contention.halveCounts();
+            contention.decayCounts();
         }
         scheduler.answerEndedWaits();
         return hasRunnableCommits();

@@ -1,8 +1,12 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.CommitRequest;
+import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,12 @@ public final class Submission {
     private final int changeBytes;
     private final boolean isBulk;
 
+    /** Those of the first transaction and the first change of a commit, and otherwise 0. */
+    private int idHash;
+
+    private int tableId;
+    private int keyHash;
+
     public Submission(SequencerRequest request, CompletableFuture<SequencerResponse> recipient, int shardCount) {
         this.request = request;
         this.recipient = recipient;
@@ -26,6 +36,47 @@ public final class Submission {
                 && request instanceof CommitRequest commit
                 && commit.reservation() == null
                 && commit.locks() == null;
+        if (request instanceof CommitRequest commit && !commit.transactions().isEmpty()) {
+            idHash = commit.transactions().getFirst().idHash();
+            if (findFirstEffect(commit) instanceof EncodedEffect effect) {
+                ChangeCursor changes = new ChangeCursor(effect.changes());
+                if (changes.advance()) {
+                    tableId = changes.getTableId();
+                    keyHash = changes.getKeyHash();
+                }
+            }
+        }
+    }
+
+    /**
+     * Loads what ordering {@code submissions} reads first, of the requests and of {@code tail}, and returns a meaningless sum of it. The
+     * cache misses of these short loops overlap, whereas those of ordering one request after another do not. See journal/sharded-tail.md.
+     */
+    static int prefetchRequests(List<Submission> submissions, Tail tail) {
+        int sum = 0;
+        for (Submission submission : submissions) {
+            if (submission.request instanceof CommitRequest commit) {
+                sum += commit.reads().carried().summary().getLength()
+                        + commit.transactions().size()
+                        + commit.statements().size();
+            }
+        }
+        for (Submission submission : submissions) {
+            if (submission.request instanceof CommitRequest commit
+                    && !commit.transactions().isEmpty()) {
+                sum += commit.transactions().getFirst().firstId() instanceof TransactionId.Request ? 1 : 0;
+            }
+        }
+        for (Submission submission : submissions) {
+            if (submission.request instanceof CommitRequest commit
+                    && findFirstEffect(commit) instanceof EncodedEffect effect) {
+                sum += effect.changes().getLength() + effect.output().getLength();
+            }
+        }
+        for (Submission submission : submissions) {
+            sum += tail.prefetchBuckets(submission.idHash, submission.tableId, submission.keyHash);
+        }
+        return sum;
     }
 
     public SequencerRequest getRequest() {
@@ -50,6 +101,10 @@ public final class Submission {
     /** Returns the size of the changes of a commit, without those of its stage. */
     int getChangeBytes() {
         return changeBytes;
+    }
+
+    private static @Nullable EncodedEffect findFirstEffect(CommitRequest request) {
+        return request.statements().isEmpty() ? null : request.statements().getFirst().effect();
     }
 
     private static int measureChanges(CommitRequest request) {

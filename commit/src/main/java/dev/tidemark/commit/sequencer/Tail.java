@@ -128,6 +128,11 @@ final class Tail {
         return ids.mayHaveMarkedId(idHash, afterTimestamp);
     }
 
+    /** Loads the hash buckets of a transaction id and, without shards, of a key. The result is meaningless. */
+    int prefetchBuckets(int idHash, int tableId, int keyHash) {
+        return ids.prefetchBucket(idHash) + (shardCount == 1 ? shards[0].prefetchBucket(tableId, keyHash) : 0);
+    }
+
     /** Returns the timestamp after which no change has been evicted. */
     long getEvictedTimestamp() {
         long timestamp = Long.MIN_VALUE;

@@ -144,6 +144,10 @@ final class TailShard {
         }
     }
 
+    int prefetchBucket(int tableId, int keyHash) {
+        return ring.prefetchBucket(tableId, keyHash);
+    }
+
     long getEvictedTimestamp() {
         return evictedTimestamp;
     }

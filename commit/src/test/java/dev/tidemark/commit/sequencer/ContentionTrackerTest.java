@@ -22,6 +22,17 @@ class ContentionTrackerTest {
     }
 
     @Test
+    void sampledCountsAreCloseToTheTrueOnes() {
+        for (int index = 0; index < 300_000; index++) {
+            recordConflict(index % 3 == 0 ? "rare" : "frequent");
+        }
+        assertThat(tracker.getMostContended().keys())
+                .satisfiesExactly(
+                        key -> assertThat(key.conflictCount()).isBetween(180_000L, 220_000L),
+                        key -> assertThat(key.conflictCount()).isBetween(90_000L, 110_000L));
+    }
+
+    @Test
     void longKeysAreBoundedByTheirSizeAndKeepTheMostContended() {
         for (int index = 0; index < 1_000; index++) {
             recordConflict("contended");
