@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Two entries may always be in flight. Between hosts a commit mostly waits for the network, so further entries may follow
  * at a fraction of the commit latency. On one host they follow at once while commits are fast. Slow commits there mean busy
  * processors, and more entries would only cost more CPU time. See journal/write-path.md.
+ *
+ * <p>Each entry wakes every worker, and costs most gateways a packet. With many workers, an entry that is not full therefore keeps a
+ * minimum distance from one that is in flight. See journal/overload.md.
  */
 final class AppendWindow {
     static final int MAX_ENTRY_COUNT = 16;
@@ -15,6 +18,8 @@ final class AppendWindow {
     static final long MAX_LOCAL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     static final long MIN_WINDOW_BYTES = 2 << 20;
     static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    static final long MANY_WORKERS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    static final int MIN_MANY_WORKER_COUNT = 6;
 
     private static final int UNPACED_ENTRY_COUNT = 2;
     private static final int ENTRIES_PER_COMMIT_LATENCY = 5;
@@ -29,6 +34,7 @@ final class AppendWindow {
     private volatile long lastAppendNanos;
     private volatile long averageLatencyNanos;
     private volatile boolean spansHosts;
+    private volatile boolean hasManyWorkers;
     private long averageByteCount;
 
     /** About the shortest recent commit latency. Unlike the average, it does not grow with the queue that the window allows. */
@@ -37,6 +43,18 @@ final class AppendWindow {
     /** Sets whether the log's replicas are on more than one host. */
     void setSpansHosts(boolean spansHosts) {
         this.spansHosts = spansHosts;
+    }
+
+    void setWorkerCount(int workerCount) {
+        hasManyWorkers = workerCount >= MIN_MANY_WORKER_COUNT;
+    }
+
+    /** As {@link #getDelayNanos}, for an entry that further requests could still share. */
+    long getOpenEntryDelayNanos(long nowNanos) {
+        long delayNanos = getDelayNanos(nowNanos);
+        return hasManyWorkers && entryCount > 0
+                ? Math.max(delayNanos, lastAppendNanos + MANY_WORKERS_INTERVAL_NANOS - nowNanos)
+                : delayNanos;
     }
 
     /** Returns the time until an entry may be appended: 0 for now, or {@link Long#MAX_VALUE} for after a commit. */

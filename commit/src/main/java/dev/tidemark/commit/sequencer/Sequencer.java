@@ -279,6 +279,11 @@ public final class Sequencer {
         return entryWriter.hasFinishedBatch();
     }
 
+    /** Returns whether a finished entry or a chunk waits. A delay would not make such entries fewer. */
+    boolean hasFullEntry() {
+        return entryWriter.hasFinishedBatch() || !pendingChunks.isEmpty();
+    }
+
     /** Returns how many bytes of bulk commits the next entry still takes. Its rest is for the other commits, which then need not wait for a later one. */
     long getBulkAllowanceBytes() {
         return entryWriter.getBulkAllowanceBytes();

@@ -208,7 +208,8 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         // If no entry can be appended now, the end of one in flight or of the delay will wake the thread.
         Epoch current = epoch;
         if (current == null
-                || current.window().getDelayNanos(System.nanoTime()) == 0
+                || request instanceof SequencerRequest.AppendChunk
+                || current.window().getOpenEntryDelayNanos(System.nanoTime()) == 0
                 || count % (shardThreads == null ? REQUESTS_PER_WAKE_UP : SHARDED_REQUESTS_PER_WAKE_UP) == 0) {
             LockSupport.unpark(thread);
         }
@@ -274,11 +275,14 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             if (topology.version() != topologyVersion) {
                 topologyVersion = topology.version();
                 current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);
+                current.window().setWorkerCount(topology.listNodes(Topology.Role.WORKER).size());
             }
             sequencer.updateDiskLimits(diskLimits);
             boolean hasOrdered = orderSubmissions(sequencer);
             hasOrdered |= sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
-            long delayNanos = current.window().getDelayNanos(System.nanoTime());
+            long delayNanos = sequencer.hasFullEntry()
+                    ? current.window().getDelayNanos(System.nanoTime())
+                    : current.window().getOpenEntryDelayNanos(System.nanoTime());
             if (!(delayNanos == 0 && appendBatch(current)) && !hasOrdered) {
                 long parkNanos = sequencer.hasReservations() ? RESERVATION_PARK_NANOS : IDLE_PARK_NANOS;
                 LockSupport.parkNanos(delayNanos == 0 ? parkNanos : Math.min(delayNanos, parkNanos));

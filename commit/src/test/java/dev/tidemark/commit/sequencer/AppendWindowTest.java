@@ -67,6 +67,21 @@ class AppendWindowTest {
         assertThat(window.getDelayNanos(2_000_000)).isZero();
     }
 
+    @Test
+    void spacesOpenEntriesOnlyWithManyWorkersAndAnEntryInFlight() {
+        window.recordAppend(100, 0);
+        window.setWorkerCount(AppendWindow.MIN_MANY_WORKER_COUNT - 1);
+        assertThat(window.getOpenEntryDelayNanos(100)).isZero();
+
+        window.setWorkerCount(AppendWindow.MIN_MANY_WORKER_COUNT);
+        assertThat(window.getOpenEntryDelayNanos(100)).isEqualTo(AppendWindow.MANY_WORKERS_INTERVAL_NANOS - 100);
+        assertThat(window.getOpenEntryDelayNanos(SECOND_NANOS)).isZero();
+        assertThat(window.getDelayNanos(100)).isZero();
+
+        window.recordCompletion(100, 100);
+        assertThat(window.getOpenEntryDelayNanos(100)).isZero();
+    }
+
     private void runEntries(long entryBytes, long latencyNanos) {
         for (int index = 0; index < 200; index++) {
             window.recordAppend(entryBytes, 0);
