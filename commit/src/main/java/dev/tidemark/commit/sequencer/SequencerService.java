@@ -275,7 +275,8 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             if (topology.version() != topologyVersion) {
                 topologyVersion = topology.version();
                 current.window().setSpansHosts(topology.countHosts(Topology.Role.LOG) > 1);
-                current.window().setWorkerCount(topology.listNodes(Topology.Role.WORKER).size());
+                current.window()
+                        .setWorkerCount(topology.listNodes(Topology.Role.WORKER).size());
             }
             sequencer.updateDiskLimits(diskLimits);
             boolean hasOrdered = orderSubmissions(sequencer);

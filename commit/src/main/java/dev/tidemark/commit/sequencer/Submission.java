@@ -104,7 +104,9 @@ public final class Submission {
     }
 
     private static @Nullable EncodedEffect findFirstEffect(CommitRequest request) {
-        return request.statements().isEmpty() ? null : request.statements().getFirst().effect();
+        return request.statements().isEmpty()
+                ? null
+                : request.statements().getFirst().effect();
     }
 
     private static int measureChanges(CommitRequest request) {
