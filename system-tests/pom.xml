@@ -12,6 +12,7 @@
     <!-- Test classes start their own clusters, so one runs for every 5 cores. -->
     <forkCount>0.2C</forkCount>
     <skipTests>false</skipTests>
+    <debezium.version>3.7.1.Final</debezium.version>
   </properties>
   <dependencies>
     <dependency>
@@ -58,7 +59,7 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
-      <version>4.1.1</version>
+      <version>4.3.1</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
@@ -66,6 +67,18 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-embedded</artifactId>
+      <version>${debezium.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-connector-postgres</artifactId>
+      <version>${debezium.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <!-- Only the corpus files are used. -->
