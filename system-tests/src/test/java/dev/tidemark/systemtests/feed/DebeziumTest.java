@@ -5,6 +5,7 @@ import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,8 +138,8 @@ class DebeziumTest extends ThreeNodeFixture {
 
         @Override
         public void close() throws IOException {
-// The engine does not replace its offset file atomically, so it must first block on the full pipe.
-Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            // The engine does not replace its offset file atomically, so it must first block on the full pipe.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
             // Process.destroyForcibly would also close the pipe.
             process.toHandle().destroyForcibly();
             try (output) {
