@@ -34,6 +34,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     final ClusterController controller;
     final Map<Integer, FakeNode> nodes = new TreeMap<>();
     boolean leading = true;
+    long term = 1;
     long truncationTimestamp;
     long maxLogTimestamp = Long.MAX_VALUE;
     long wallOffsetMicros;
@@ -123,7 +124,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
 
     @Override
     public long getTerm() {
-        return 1;
+        return term;
     }
 
     @Override

@@ -33,6 +33,8 @@ class ForceRejoinTest {
             execute(cluster, 1, "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY, amount int)");
             execute(cluster, 1, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)");
             execute(cluster, 1, "CREATE INDEX ON accounts (balance)");
+            execute(cluster, 1, "CREATE PUBLICATION accounts FOR TABLE accounts");
+            execute(cluster, 1, "SELECT tidemark.create_slot('earlier', 'accounts')");
             execute(cluster, 1, "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
             Archives.waitUntilRestorable(cluster);
             // Without node 4, a commit proves that node 3 has everything so far.
@@ -56,6 +58,13 @@ class ForceRejoinTest {
 
             forceRejoin(cluster);
 
+            execute(cluster, 2, "SELECT tidemark.create_slot('later', 'accounts')");
+            assertThat(
+                            queryLong(
+                                    cluster,
+                                    1,
+                                    "SELECT count(*) FROM pg_replication_slots WHERE (slot_name = 'earlier') = (invalidation_reason IS NOT DISTINCT FROM 'force_rejoin')"))
+                    .isEqualTo(2);
             execute(cluster, 2, "CREATE TABLE lost (name text)");
             for (int nodeId = 1; nodeId <= 2; nodeId++) {
                 execute(cluster, nodeId, "INSERT INTO events (amount) SELECT generate_series(1, 5)");

@@ -77,6 +77,8 @@ class RestoreTest {
                     formatPayment("committed"),
                     BackupTest.END_REQUEST,
                     "CREATE TABLE legs (id int)",
+                    "CREATE PUBLICATION legs FOR TABLE legs",
+                    "SELECT tidemark.create_slot('of_source', 'legs')",
                     "SET LOCAL tidemark.request_id = 'route'; INSERT INTO legs VALUES (1); UPDATE legs SET id = id + 1",
                     BackupTest.END_REQUEST,
                     "ALTER USER tidemark SET tidemark.pipeline_mode = 'atomic'",
@@ -115,6 +117,18 @@ class RestoreTest {
             assertThat(queryText(target, "SELECT role FROM tidemark.users WHERE user_name = 'tidemark'"))
                     .isEqualTo("read_write");
             assertThat(queryText(target, "SHOW tidemark.pipeline_mode")).isEqualTo("atomic");
+        }
+    }
+
+    @Test
+    void restoresPublicationsAndInvalidatesSlots() throws Exception {
+        try (TestCluster target = TestCluster.start(1)) {
+            executeOnCluster(target, "SELECT pg_create_logical_replication_slot('of_target', 'pgoutput')");
+            restoreBackup("payments", target).getSuccessfulOutput();
+            assertThat(queryText(target, "SELECT pubname || '.' || tablename FROM pg_publication_tables"))
+                    .isEqualTo("legs.legs");
+            assertThat(queryText(target, "SELECT slot_name || ':' || invalidation_reason FROM pg_replication_slots"))
+                    .isEqualTo("of_target:restore");
         }
     }
 
