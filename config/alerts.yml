@@ -106,3 +106,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The archive has no recent base backup, so a restore is slow or impossible. 'tidemark cluster status' gives the cause."
+      - alert: TidemarkSlotInvalidated
+        expr: max by (cluster, slot) (tidemark_slot_invalidated) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} is invalidated. Drop it, and let its consumer copy the tables again."
+      - alert: TidemarkSlotBehind
+        expr: max by (cluster, slot) (tidemark_slot_retained_bytes) > 2 ^ 30
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} keeps {{ $value | humanize1024 }}B of history on a worker. Start its consumer, or drop the slot."
