@@ -75,14 +75,18 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                     ? PublishedTable.describeTable(definition, catalog.getPublications())
                     : null;
             List<TableVersion> versions = versionsByTableId.getOrDefault(tableId, List.of());
-            if (!Objects.equals(
-                    table, versions.isEmpty() ? null : versions.getLast().table())) {
-                changed.put(
-                        tableId,
-                        Stream.concat(versions.stream(), Stream.of(new TableVersion(timestamp, table)))
-                                .toList());
-            }
-        }
+PublishedTable previous = versions.isEmpty() ? null : versions.getLast().table();
+if (!Objects.equals(table, previous)) {
+ // The transaction that removes a table from a publication may have written to it before.
+ PublishedTable transitional = previous == null ? table : previous.combineWith(table);
+ List<TableVersion> extended = new ArrayList<>(versions);
+ extended.add(new TableVersion(timestamp, transitional));
+ if (!Objects.equals(transitional, table)) {
+  extended.add(new TableVersion(timestamp + 1, table));
+ }
+ changed.put(tableId, extended);
+}
+}
         return changed.equals(versionsByTableId) ? this : new FeedState(slots, changed);
     }
 

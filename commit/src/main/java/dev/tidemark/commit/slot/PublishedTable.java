@@ -34,7 +34,17 @@ public record PublishedTable(
         }
     }
 
-    /** Returns null if no publication includes {@code table}. */
+    /** Returns the {@code next} version, or this one if there is none, with all that either publishes. */
+PublishedTable combineWith(@Nullable PublishedTable next) {
+ if (next == null) {
+  return this;
+ }
+ Map<String, Set<Publication.Operation>> operations = new TreeMap<>(next.operationsByPublication);
+ operationsByPublication.forEach((publicationName, earlier) -> operations.merge(publicationName, earlier, (left, right) -> Set.copyOf(Sets.union(left, right))));
+ return new PublishedTable(id, next.name, next.columns, next.hasFullIdentity, next.addedKey, operations);
+}
+
+/** Returns null if no publication includes {@code table}. */
     static @Nullable PublishedTable describeTable(TableDefinition table, Publications publications) {
         Map<String, Set<Publication.Operation>> operations = new TreeMap<>();
         publications.byName().values().stream()

@@ -2,6 +2,7 @@ package dev.tidemark.sql.parser;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Publication.Operation;
@@ -73,8 +74,12 @@ final class PublicationBuilder {
                 .trimResults()
                 .omitEmptyStrings()
                 .splitToList(Ascii.toLowerCase(String.join(",", publish)));
-        if (words.contains("truncate") && !words.contains("delete")) {
-            throw SqlException.createUnsupported("publishing truncate without delete");
+        if (words.contains("truncate") != words.contains("delete")) {
+            throw SqlError.of(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "publishing only one of delete and truncate is not supported")
+                    .withHint("TRUNCATE is published as the deletion of each row, so name both or neither.")
+                    .toException();
         }
         return words.stream()
                 .map(word -> switch (word) {

@@ -65,10 +65,10 @@ class ReplicationProtocolTest {
             "ALTER PUBLICATION compared ADD TABLE notes",
             "INSERT INTO notes VALUES (1, 'x'); INSERT INTO goods (id) VALUES (50)",
             "UPDATE notes SET body = 'z'",
-            "ALTER PUBLICATION compared SET (publish = 'delete')",
+            "ALTER PUBLICATION compared SET (publish = 'delete, truncate')",
             "UPDATE notes SET body = 'y'; DELETE FROM goods WHERE id = 50",
-            "DELETE FROM notes",
-            "DROP TABLE notes");
+            "DELETE FROM goods WHERE id = 6; ALTER PUBLICATION compared DROP TABLE goods",
+ "DELETE FROM notes; DROP TABLE notes");
 
     @AutoClose
     private TestCluster cluster;
@@ -206,8 +206,7 @@ class ReplicationProtocolTest {
         executeAll(
                 connection,
                 "CREATE TABLE " + table + " (id int NOT NULL, version int)",
-                "ALTER TABLE " + table + " ADD PRIMARY KEY (id)",
-                "CREATE PUBLICATION " + table + " FOR TABLE " + table,
+                "CREATE PUBLICATION " + table + " FOR TABLE " + table, "ALTER TABLE " + table + " ADD PRIMARY KEY (id)",
                 "SELECT tidemark.create_slot('keyed', '" + table + "')",
                 "INSERT INTO %s SELECT n, 1 FROM generate_series(1, %d) n".formatted(table, rowCount),
                 "UPDATE " + table + " SET id = id + 1",
@@ -345,6 +344,7 @@ class ReplicationProtocolTest {
             CREATE PUBLICATION p FOR TABLE missing                                                | 42P01
             CREATE PUBLICATION p FOR TABLE missing WHERE (id > 0)                                 | 0A000
             CREATE PUBLICATION p WITH (publish = 'select')                                        | 42601
+            CREATE PUBLICATION p WITH (publish = 'delete')                                        | 0A000
             ALTER PUBLICATION missing SET (publish = 'insert')                                    | 42704
             """)
     void refusesInvalidCommands(String command, String sqlState) throws SQLException {
@@ -366,7 +366,9 @@ class ReplicationProtocolTest {
                     "CREATE TABLE items (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz, tags int[], data jsonb, image bytea, sold bool)",
                     "CREATE PUBLICATION compared FOR TABLE items",
                     "SELECT pg_create_logical_replication_slot('compared', 'pgoutput')");
-            executeAll(writer, SCRIPT.toArray(String[]::new));
+            for (String statements : SCRIPT) {
+ executeAll(writer, "BEGIN", statements, "COMMIT");
+}
             for (boolean isBinary : List.of(false, true)) {
                 try (FeedConsumer consumer = new FeedConsumer(url, "compared", "compared", 0, isBinary)) {
                     Map<Integer, FeedMessage.Description> descriptions = new HashMap<>();

@@ -95,7 +95,8 @@ class ChangeFeedModelTest {
                 default -> writeRows(random);
             }
         }
-        readAndConfirm(log.getLastTimestamp(), 1);
+        appendEntry();
+readAndConfirm(log.getLastTimestamp(), 1);
         discardUnheldHistory();
 
         assertThat(expected).isEmpty();
