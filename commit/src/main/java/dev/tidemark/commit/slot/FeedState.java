@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.tidemark.core.Limits;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,18 +76,19 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                     ? PublishedTable.describeTable(definition, catalog.getPublications())
                     : null;
             List<TableVersion> versions = versionsByTableId.getOrDefault(tableId, List.of());
-PublishedTable previous = versions.isEmpty() ? null : versions.getLast().table();
-if (!Objects.equals(table, previous)) {
- // The transaction that removes a table from a publication may have written to it before.
- PublishedTable transitional = previous == null ? table : previous.combineWith(table);
- List<TableVersion> extended = new ArrayList<>(versions);
- extended.add(new TableVersion(timestamp, transitional));
- if (!Objects.equals(transitional, table)) {
-  extended.add(new TableVersion(timestamp + 1, table));
- }
- changed.put(tableId, extended);
-}
-}
+            PublishedTable previous =
+                    versions.isEmpty() ? null : versions.getLast().table();
+            if (!Objects.equals(table, previous)) {
+                // The transaction that removes a table from a publication may have written to it before.
+                PublishedTable transitional = previous == null ? table : previous.combineWith(table);
+                List<TableVersion> extended = new ArrayList<>(versions);
+                extended.add(new TableVersion(timestamp, transitional));
+                if (!Objects.equals(transitional, table)) {
+                    extended.add(new TableVersion(timestamp + 1, table));
+                }
+                changed.put(tableId, extended);
+            }
+        }
         return changed.equals(versionsByTableId) ? this : new FeedState(slots, changed);
     }
 

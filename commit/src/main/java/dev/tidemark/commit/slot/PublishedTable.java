@@ -1,5 +1,6 @@
 package dev.tidemark.commit.slot;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -35,16 +36,17 @@ public record PublishedTable(
     }
 
     /** Returns the {@code next} version, or this one if there is none, with all that either publishes. */
-PublishedTable combineWith(@Nullable PublishedTable next) {
- if (next == null) {
-  return this;
- }
- Map<String, Set<Publication.Operation>> operations = new TreeMap<>(next.operationsByPublication);
- operationsByPublication.forEach((publicationName, earlier) -> operations.merge(publicationName, earlier, (left, right) -> Set.copyOf(Sets.union(left, right))));
- return new PublishedTable(id, next.name, next.columns, next.hasFullIdentity, next.addedKey, operations);
-}
+    PublishedTable combineWith(@Nullable PublishedTable next) {
+        if (next == null) {
+            return this;
+        }
+        Map<String, Set<Publication.Operation>> operations = new TreeMap<>(next.operationsByPublication);
+        operationsByPublication.forEach((publicationName, earlier) ->
+                operations.merge(publicationName, earlier, (left, right) -> Set.copyOf(Sets.union(left, right))));
+        return new PublishedTable(id, next.name, next.columns, next.hasFullIdentity, next.addedKey, operations);
+    }
 
-/** Returns null if no publication includes {@code table}. */
+    /** Returns null if no publication includes {@code table}. */
     static @Nullable PublishedTable describeTable(TableDefinition table, Publications publications) {
         Map<String, Set<Publication.Operation>> operations = new TreeMap<>();
         publications.byName().values().stream()

@@ -68,7 +68,7 @@ class ReplicationProtocolTest {
             "ALTER PUBLICATION compared SET (publish = 'delete, truncate')",
             "UPDATE notes SET body = 'y'; DELETE FROM goods WHERE id = 50",
             "DELETE FROM goods WHERE id = 6; ALTER PUBLICATION compared DROP TABLE goods",
- "DELETE FROM notes; DROP TABLE notes");
+            "DELETE FROM notes; DROP TABLE notes");
 
     @AutoClose
     private TestCluster cluster;
@@ -206,7 +206,8 @@ class ReplicationProtocolTest {
         executeAll(
                 connection,
                 "CREATE TABLE " + table + " (id int NOT NULL, version int)",
-                "CREATE PUBLICATION " + table + " FOR TABLE " + table, "ALTER TABLE " + table + " ADD PRIMARY KEY (id)",
+                "CREATE PUBLICATION " + table + " FOR TABLE " + table,
+                "ALTER TABLE " + table + " ADD PRIMARY KEY (id)",
                 "SELECT tidemark.create_slot('keyed', '" + table + "')",
                 "INSERT INTO %s SELECT n, 1 FROM generate_series(1, %d) n".formatted(table, rowCount),
                 "UPDATE " + table + " SET id = id + 1",
@@ -367,8 +368,8 @@ class ReplicationProtocolTest {
                     "CREATE PUBLICATION compared FOR TABLE items",
                     "SELECT pg_create_logical_replication_slot('compared', 'pgoutput')");
             for (String statements : SCRIPT) {
- executeAll(writer, "BEGIN", statements, "COMMIT");
-}
+                executeAll(writer, "BEGIN", statements, "COMMIT");
+            }
             for (boolean isBinary : List.of(false, true)) {
                 try (FeedConsumer consumer = new FeedConsumer(url, "compared", "compared", 0, isBinary)) {
                     Map<Integer, FeedMessage.Description> descriptions = new HashMap<>();

@@ -56,10 +56,10 @@ class PointInTimeRecoveryTest {
             long pipelineTimestamp;
             try (TestCluster source = TestCluster.start(3, settings)) {
                 try (Connection connection = source.connect()) {
- // Alert rules name the metrics of slots.
- executeAll(connection, "SELECT pg_create_logical_replication_slot('monitored', 'pgoutput')");
-}
-takeBaseBackupDuringASweep(source, credentials);
+                    // Alert rules name the metrics of slots.
+                    executeAll(connection, "SELECT pg_create_logical_replication_slot('monitored', 'pgoutput')");
+                }
+                takeBaseBackupDuringASweep(source, credentials);
                 assertAlertRulesAreValid(source);
                 source.killNodes(findArchiverId(source));
                 pipelineTimestamp = runStatements(source);

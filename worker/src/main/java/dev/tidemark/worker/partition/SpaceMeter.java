@@ -53,7 +53,7 @@ public final class SpaceMeter {
     /** Sets the horizon of the replica whose tables are added next. */
     void setHorizon(Horizon replicaHorizon) {
         horizon = replicaHorizon;
-horizon.getHolds().timestampsBySlot().keySet().forEach(slotName -> heldBytesBySlot.putIfAbsent(slotName, 0L));
+        horizon.getHolds().timestampsBySlot().keySet().forEach(slotName -> heldBytesBySlot.putIfAbsent(slotName, 0L));
     }
 
     void addTable(StoredTable table) {

@@ -96,7 +96,7 @@ class ChangeFeedModelTest {
             }
         }
         appendEntry();
-readAndConfirm(log.getLastTimestamp(), 1);
+        readAndConfirm(log.getLastTimestamp(), 1);
         discardUnheldHistory();
 
         assertThat(expected).isEmpty();

@@ -1,0 +1,46 @@
+# The change feed
+
+**Problem.** No standard tool could read changes, and SUBSCRIBE could not resume after 60 s. Debezium stores the position of its last event and skips up to it, so each
+change needs its own position. A commit timestamp would lose the rest of a sweep.
+
+The alternatives below were compared by reasoning, and against Debezium 3.7.1's source. Only the chosen ones were built.
+
+## Where the changes come from
+
+| Option | Verdict |
+|---|---|
+| The log | It lacks the rows of range deletions and referenced chunks, and one slot would keep every table's entries |
+| A change table that workers write | A second copy of each change, and a sweep would again write 5 million entries |
+| The workers' history, held back alone | It needs the rows before each range deletion anyway, and a subscription to a join needs the rows at every timestamp |
+| **A `since` for each table** | One rule. Rows, indexes and history stay readable, and every reader works unchanged. The price is that a stalled slot also keeps old row versions |
+
+The sequencer derives the holds from the slots and the catalog, and logs them in the entry that changes either. Adding them to the controller's record, which comes once a
+second, would have left a gap: workers keep only 64 dropped tables, so a burst of drops could release one that a slot had just begun to hold.
+
+## Positions
+
+| Option | Verdict |
+|---|---|
+| Timestamp and index in 63 bits | A timestamp takes 51 bits, which leaves 4,096 changes for a transaction |
+| The sequencer skips timestamps after a large transaction | Stateless, but it changes the commit path, and pipelines rely on consecutive timestamps |
+| A counter for each slot | `pg_current_wal_lsn()` would mean nothing, and Debezium starts from it when its slot exists already |
+| **The greater of the previous position plus 1, and the timestamp times 2,048** | Needs one stored boundary for each slot. A sweep of 5 million rows runs 2.4 ms ahead of its timestamp |
+
+Positions depend on the set of counted tables, so a slot keeps the publications of its first stream. With another set, a position confirmed after a large transaction could
+have skipped a small one. BEGIN names the commit's position, which is why workers count a large transaction first.
+
+The first version ordered a transaction by partition and stored key. The tester found, by reading, that a table whose primary key was added later is stored by a hidden id,
+so an insertion could precede the deletion of the same visible key. Deletions now come first, and workers split an update of such a key. The tester's comparison with
+PostgreSQL then found that a transaction which also unpublished or dropped its table lost its writes, and that a publication without `truncate` sent its deletions. The first is fixed,
+and the second refused.
+
+**Still different:** the log has net changes, so a row that one transaction inserts and deletes is never sent. Debezium's outbox pattern does that. Sending it would need the
+statements' changes in the log, or `pg_logical_emit_message`.
+
+## The limit
+
+Invalidating the slots behind the forced `since` of a full disk would have hit the wrong ones: an idle Debezium never confirms its last transaction, and so is old while
+holding a few bytes. Workers therefore report bytes for each slot, and only those beyond the ordinary retention. Equal shares keep the sum within the room for history.
+
+## Rate
+
