@@ -35,6 +35,7 @@ final class LookUpCall {
     /** The unsent attempts that need no outbox. */
     private List<Attempt> directAttempts = new ArrayList<>(0);
 
+    private long firstSendNanos;
     private long hedgeNanos;
     private int hedgeCount;
     private int scannedRowCount;
@@ -60,7 +61,7 @@ final class LookUpCall {
         this.target = target;
         this.outbox = outbox;
         rotation = outbox == null ? (int) context.platform().generateRandom() : outbox.getRotation();
-        hedgeDelayNanos = context.chooser().getHedgeDelayNanos();
+        hedgeDelayNanos = context.chooser().getLookUpHedgeDelayNanos();
     }
 
     void addPart(LookUp lookUp, List<Integer> replicas) {
@@ -70,6 +71,7 @@ final class LookUpCall {
     /** Starts the call, after the last {@link #addPart}. */
     void sendParts() {
         long nowNanos = context.platform().getNanos();
+        firstSendNanos = nowNanos;
         hedgeNanos = nowNanos + hedgeDelayNanos;
         unansweredCount = parts.size();
         for (Part part : parts) {
@@ -240,7 +242,8 @@ final class LookUpCall {
                 return;
             }
             if (result != null && !result.isDeclined()) {
-                chooser.recordLatency(endNanos - startNanos);
+                // The latency of a hedge alone would lower the estimate that has caused it.
+                chooser.recordLatency(endNanos - firstSendNanos);
                 if (worker.nodeId != part.firstNodeId) {
                     chooser.markSuspect(part.firstNodeId);
                 }

@@ -22,6 +22,7 @@ public final class ReplicaChooser {
 
     private static final long BRIEF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long MIN_LOOK_UP_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int HEDGE_LATENCY_FACTOR = 4;
     private static final int SMOOTHING_FACTOR = 64;
 
@@ -126,6 +127,11 @@ public final class ReplicaChooser {
     /** Returns the hedge delay of a selective read. It follows the latency, so that overload does not double the load. */
     long getHedgeDelayNanos() {
         return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_LATENCY_FACTOR * averageLatencyNanos);
+    }
+
+    /** Returns the hedge delay of a look-up. Repeating one is cheap, so about the slowest 3% are repeated. */
+    long getLookUpHedgeDelayNanos() {
+        return Math.clamp(slowLatencyNanos, MIN_LOOK_UP_HEDGE_DELAY_NANOS, getHedgeDelayNanos());
     }
 
     /** Returns a latency that few recent selective reads have exceeded. */

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
@@ -74,6 +75,18 @@ class ReplicaChooserTest {
         chooser.recordAnswer(8, hedgeDelayNanos - 1, hedgeDelayNanos);
         assertThat(chooser.chooseReplica(SEPARATE_HOSTS, REPLICAS, Set.of(), 0, true))
                 .isEqualTo(8);
+    }
+
+    @Test
+    void aboutTheSlowestThreePercentOfLookUpsAreHedged() {
+        ReplicaChooser chooser = new ReplicaChooser(8, Platform.SYSTEM);
+        long[] latencies = new SplittableRandom(1).longs(20_000, 2_000_000, 6_000_000).toArray();
+        int hedgeCount = 0;
+        for (long latencyNanos : latencies) {
+            hedgeCount += latencyNanos > chooser.getLookUpHedgeDelayNanos() ? 1 : 0;
+            chooser.recordLatency(latencyNanos);
+        }
+        assertThat(hedgeCount).isBetween(latencies.length / 50, latencies.length / 25);
     }
 
     private static Platform createPlatform(AtomicLong nowNanos) {

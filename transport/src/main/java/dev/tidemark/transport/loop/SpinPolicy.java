@@ -12,7 +12,7 @@ final class SpinPolicy {
     /** A single poll that takes this long has lost its processor. */
     static final long PREEMPTION_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
     /** The requests of more sessions fill each other's waits. */
-    static final int MAX_SESSION_COUNT = 8;
+    static final int MAX_SESSION_COUNT = 32;
 
     /** Each short wait adds 1 to the score, which stays between this and its negation. */
     private static final int MAX_SCORE = 32;
