@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import java.util.Iterator;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -34,12 +35,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -163,14 +162,9 @@ public final class ClusterSource implements DataSource {
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         if (speculativeRead.get() instanceof SpeculativeRead started
                 && started.spec().equals(spec)
-                && speculativeRead.compareAndSet(started, null)) {
-            if (started.isValidAt(writes, timestamp)) {
-                return new LookUpCursor(
-                        started.call(),
-                        context.memory(),
-                        scannedRowCount,
-                        () -> openCursor(spec, null, timestamp, false));
-            }
+                && speculativeRead.compareAndSet(started, null)
+                && started.isValidAt(writes, timestamp)) {
+            return openLookUps(started.call(), spec, timestamp);
         }
         return ResultCache.isCacheable(spec)
                 ? readCached(spec, timestamp, getRequestCost(), wider -> readFromWorkers(wider, timestamp))
@@ -178,10 +172,23 @@ public final class ClusterSource implements DataSource {
     }
 
     private UpdateCursor readFromWorkers(ReadSpec spec, long timestamp) {
-        return tryStartLookUps(spec, timestamp) instanceof LookUpCall call
-                ? new LookUpCursor(
-                        call, context.memory(), scannedRowCount, () -> openCursor(spec, null, timestamp, false))
-                : openCursor(spec, null, timestamp, false);
+        if (tryStartLookUps(spec, timestamp) instanceof LookUpCall call) {
+            return openLookUps(call, spec, timestamp);
+        }
+        if (findLongList(spec) instanceof LongKeyList list) {
+            Iterator<ReadSpec> parts = list.divideRead();
+            return Cursors.flatten(
+                    () -> parts.hasNext() ? openCursor(parts.next(), null, timestamp, false) : null, () -> {});
+        }
+        return openCursor(spec, null, timestamp, false);
+    }
+
+    private UpdateCursor openLookUps(LookUpCall call, ReadSpec spec, long timestamp) {
+        return new LookUpCursor(call, context.memory(), scannedRowCount, () -> openCursor(spec, null, timestamp, false));
+    }
+
+    private @Nullable LongKeyList findLongList(ReadSpec spec) {
+        return LongKeyList.find(spec, catalog.get().getTable(spec.tableId()));
     }
 
     private @Nullable LookUpCall tryStartLookUps(ReadSpec spec, long timestamp) {
@@ -196,8 +203,11 @@ public final class ClusterSource implements DataSource {
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        return afterTimestamp == timestamp
-                ? UpdateCursor.of(List.of())
+        if (afterTimestamp == timestamp) {
+            return UpdateCursor.of(List.of());
+        }
+        return findLongList(spec) instanceof LongKeyList list
+                ? list.selectChanges(openCursor(list.removeCondition(), afterTimestamp, timestamp, false))
                 : openCursor(spec, afterTimestamp, timestamp, false);
     }
 
@@ -296,8 +306,14 @@ public final class ClusterSource implements DataSource {
     }
 
     /** Starts to read {@code spec} at {@code timestamp} for a row-local write. */
-    public Scan openScan(ReadSpec spec, long timestamp) {
-        return new Scan(spec, timestamp);
+    public RowScan openScan(ReadSpec spec, long timestamp) {
+        return new RowScan(
+                spec,
+                findLongList(spec),
+                (part, write) -> startRead(part, null, timestamp, false, write, null),
+                tryStartLookUps(spec, timestamp),
+                context.memory(),
+                scannedRowCount);
     }
 
     /** Returns the pages of a count of {@code range} at {@code timestamp}, or null if a worker declines or the filters pass few rows. */
@@ -477,74 +493,6 @@ public final class ClusterSource implements DataSource {
         Set<Bytes> keys = new HashSet<>();
         cursors.forEach(cursor -> keys.addAll(keysByPartition.getOrDefault(cursor.partition(), List.of())));
         return keys;
-    }
-
-    /** The rows of a read, of which the workers can evaluate those that have not been returned. */
-    public final class Scan implements UpdateCursor {
-        private final ReadSpec spec;
-        private final long timestamp;
-        private @Nullable LookUpCursor lookUpCursor;
-        private boolean hasReturnedLookUps;
-
-        /** Null while look-ups provide the rows. */
-        private @Nullable WorkerCall call;
-
-        private @Nullable RowLocalWrite write;
-
-        private Scan(ReadSpec spec, long timestamp) {
-            this.spec = spec;
-            this.timestamp = timestamp;
-            if (tryStartLookUps(spec, timestamp) instanceof LookUpCall started) {
-                lookUpCursor = new LookUpCursor(started, context.memory(), scannedRowCount, this::startCall);
-            } else {
-                startCall();
-            }
-        }
-
-        @Override
-        public @Nullable List<Update> next() {
-            if (call == null && Objects.requireNonNull(lookUpCursor).next() instanceof List<Update> rows) {
-                hasReturnedLookUps = true;
-                return rows;
-            }
-            WorkerProtocol.Rows page = readPage();
-            return page == null ? null : page.updates();
-        }
-
-        /** Passes each remaining page to {@code consumer}, after its worker has evaluated {@code newWrite} on it. */
-        public void evaluateRemainingPages(RowLocalWrite newWrite, Consumer<WorkerProtocol.Rows> consumer) {
-            write = newWrite;
-            if (call == null && !hasReturnedLookUps) {
-                startCall();
-            }
-            if (call != null) {
-                call.repeatPendingRequests();
-            }
-            for (WorkerProtocol.Rows page = readPage(); page != null; page = readPage()) {
-                consumer.accept(page);
-            }
-        }
-
-        private UpdateCursor startCall() {
-            call = startRead(spec, null, timestamp, false, () -> write, null);
-            return Cursors.EMPTY;
-        }
-
-        private WorkerProtocol.@Nullable Rows readPage() {
-            WorkerProtocol.Rows page = call == null ? null : call.next();
-            scannedRowCount.addAndGet(page == null ? 0 : page.scannedRowCount());
-            return page;
-        }
-
-        @Override
-        public void close() {
-            if (lookUpCursor != null) {
-                lookUpCursor.close();
-            }
-            if (call != null) {
-                call.close();
-            }
-        }
     }
 
     private final class TableReader implements RecentChanges.Reader {

@@ -27,7 +27,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.cluster.HistoryHold;
-import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.gateway.read.RowScan;
 import dev.tidemark.gateway.stage.OverlapCheck;
 import dev.tidemark.gateway.stage.Stage;
 import dev.tidemark.gateway.stage.StageClient;
@@ -475,12 +475,12 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     @Override
     public StageableScan openScan(ReadSpec spec, long timestamp) {
-        ClusterSource.Scan scan = state.getSource().openScan(spec, timestamp);
+        RowScan scan = state.getSource().openScan(spec, timestamp);
         return new StageableScan(scan, (write, listener) -> stageRemainingRows(scan, write, listener));
     }
 
     private UpdateCursor stageRemainingRows(
-            ClusterSource.Scan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
+            RowScan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
         SpillQueue unevaluatedRows = new SpillQueue();
         try {
             scan.evaluateRemainingPages(write, page -> {

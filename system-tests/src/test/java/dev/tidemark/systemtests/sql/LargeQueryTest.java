@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.sql;
 
+import java.util.concurrent.FutureTask;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,40 @@ class LargeQueryTest extends ThreeNodeFixture {
                 assertThat(rows.next()).isTrue();
                 assertThat(rows.getLong(1)).isEqualTo(2000);
             }
+        }
+    }
+
+    /** The list is divided among the requests to the workers, and the writer makes the statements catch up. */
+    @Test
+    void writesByALongListOfIndexKeysChangeExactlyItsRows() throws Exception {
+        int[] codes = IntStream.rangeClosed(1, 60_000).map(index -> 3 * index).toArray();
+        try (Connection client = cluster.connect();
+                Connection writer = cluster.connect();
+                PreparedStatement update = client.prepareStatement("UPDATE crates SET mass = 1 WHERE code = ANY (?)");
+                PreparedStatement delete =
+                        client.prepareStatement("DELETE FROM crates WHERE code = ANY (?) AND id % 2 = 0")) {
+            executeAll(
+                    client,
+                    "CREATE TABLE crates (id int PRIMARY KEY, code int, mass int, revision int)",
+                    "CREATE INDEX ON crates (code)",
+                    "INSERT INTO crates SELECT n, 2 * n, 0, 0 FROM generate_series(1, 60000) n",
+                    "SET statement_timeout = '2min'");
+            update.setObject(1, codes);
+            delete.setObject(1, codes);
+            FutureTask<List<Integer>> rowCounts =
+                    new FutureTask<>(() -> List.of(update.executeUpdate(), delete.executeUpdate()));
+            Thread.startVirtualThread(rowCounts);
+            int revision = 0;
+            while (!rowCounts.isDone()) {
+                executeAll(writer, "UPDATE crates SET revision = revision + 1 WHERE id IN (1, 3)");
+                revision++;
+            }
+
+            assertThat(rowCounts.get()).containsExactly(20_000, 10_000);
+            assertThat(listRows(client, "SELECT id % 6, mass, count(*), sum(revision) FROM crates GROUP BY 1, 2 ORDER BY 1"))
+                    .map(row -> String.join(" ", row))
+                    .containsExactly(
+                            "1 0 10000 " + revision, "2 0 10000 0", "3 1 10000 " + revision, "4 0 10000 0", "5 0 10000 0");
         }
     }
 
