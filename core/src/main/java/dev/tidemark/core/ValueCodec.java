@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The self-describing encoding of values and rows. A row is its width followed by a tag and payload per value. */
 public final class ValueCodec {
-    private static final int NULL = 0;
+    public static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;
 
     /** The tag of an integer, whose payload is a signed varint. */
     public static final int LONG = 3;
 
-    private static final int STRING = 4;
+    public static final int STRING = 4;
     private static final int DOUBLE = 5;
     private static final int DECIMAL = 6;
     private static final int BYTES = 7;

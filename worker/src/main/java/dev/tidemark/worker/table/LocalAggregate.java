@@ -45,6 +45,7 @@ public final class LocalAggregate implements DerivedKeyspace {
     private final Keyspace keyspace;
     private final boolean callsFunctions;
     private final InputColumns inputColumns;
+    private final @Nullable PlainAccumulator plainAccumulator;
 
     /** Compiled on first use, because compiling can fail. It is empty between calls. */
     private @Nullable Accumulator applyAccumulator;
@@ -54,6 +55,7 @@ public final class LocalAggregate implements DerivedKeyspace {
         this.keyspace = keyspace;
         this.inputColumns =
                 new InputColumns(ColumnSets.collectIds(definition.accumulation().listExpressions()));
+        this.plainAccumulator = PlainAccumulator.tryCreate(definition.accumulation());
         this.callsFunctions = callsFunctions(definition.accumulation());
     }
 
@@ -90,21 +92,13 @@ public final class LocalAggregate implements DerivedKeyspace {
     @Override
     public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+        BiConsumer<byte[], byte[]> output = (key, value) -> entries.add(Map.entry(key, value));
         long byteCount;
         try {
-            Accumulator accumulator = applyAccumulator == null ? createAccumulator() : applyAccumulator;
-            applyAccumulator = accumulator;
-            if (!(callsFunctions
-                    ? budget.tryEvaluate(() -> tryAccumulateAll(accumulator, changes, budget))
-                    : tryAccumulateAll(accumulator, changes, budget))) {
-                accumulator.drain();
-                return BUDGET_EXCEEDED;
+            byteCount = plainAccumulator == null ? -1 : plainAccumulator.tryAccumulate(changes, budget, output);
+            if (byteCount < 0) {
+                byteCount = tryAccumulateChanges(changes, budget, output);
             }
-            if (accumulator.getGroupCount() == 0) {
-                return 0;
-            }
-            byteCount = estimateBytes(accumulator);
-            drainGroups(accumulator, (key, value) -> entries.add(Map.entry(key, value)));
         } catch (RuntimeException | StackOverflowError _) {
             // The catch-up reports the failure if it recurs.
             applyAccumulator = null;
@@ -112,6 +106,24 @@ public final class LocalAggregate implements DerivedKeyspace {
         }
         keyspace.prefetchKeys(Lists.transform(entries, Map.Entry::getKey));
         entries.forEach(entry -> keyspace.add(entry.getKey(), timestamp, entry.getValue()));
+        return byteCount;
+    }
+
+    /** Returns the size of the groups that it has passed to {@code output}, or {@link #BUDGET_EXCEEDED} without any output. */
+    long tryAccumulateChanges(List<RowChange> changes, DerivationBudget budget, BiConsumer<byte[], byte[]> output) {
+        Accumulator accumulator = applyAccumulator == null ? createAccumulator() : applyAccumulator;
+        applyAccumulator = accumulator;
+        if (!(callsFunctions
+                ? budget.tryEvaluate(() -> tryAccumulateAll(accumulator, changes, budget))
+                : tryAccumulateAll(accumulator, changes, budget))) {
+            accumulator.drain();
+            return BUDGET_EXCEEDED;
+        }
+        if (accumulator.getGroupCount() == 0) {
+            return 0;
+        }
+        long byteCount = estimateBytes(accumulator);
+        drainGroups(accumulator, output);
         return byteCount;
     }
 

@@ -1,5 +1,8 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpTarget;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
@@ -75,6 +78,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
     private final List<Long> checkpointTimestamps = new ArrayList<>(List.of(0L));
     private final Random random = new Random(1);
     private long rowCount;
+    private boolean usesLookUps;
 
     private WorkerBenchmark() {}
 
@@ -139,14 +143,20 @@ public final class WorkerBenchmark implements ReplicaLookup {
                 applyLog();
             }
         }
-        measureRead("key", this::readKey);
+        measureSmallReads("");
+        measureRead("page", READ_COUNT / 10, this::readPage);
+        usesLookUps = true;
+        measureSmallReads("-look-up");
+    }
+
+    private void measureSmallReads(String suffix) throws Exception {
+        measureRead("key" + suffix, this::readKey);
         measureRead(
-                "index",
+                "index" + suffix,
                 () -> checkRowCount(
                         readRows(ReadSpec.of(ITEMS_ID, selectValue(AMOUNT, 2 * drawAmountIndex()))), ROWS_PER_AMOUNT));
-        measureRead("index-miss", this::readAbsentAmount);
-        measureRead("groups", this::readGroups);
-        measureRead("page", READ_COUNT / 10, this::readPage);
+        measureRead("index-miss" + suffix, this::readAbsentAmount);
+        measureRead("groups" + suffix, this::readGroups);
     }
 
     private void measureRead(String name, Runnable read) throws Exception {
@@ -155,7 +165,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
 
     private void measureRead(String name, int readCount, Runnable read) throws Exception {
         timer.measurePhase(
-                name, READ_COUNT, () -> IntStream.range(0, READ_COUNT).forEach(_ -> read.run()));
+                name, readCount, () -> IntStream.range(0, readCount).forEach(_ -> read.run()));
     }
 
     private void readKey() {
@@ -206,6 +216,17 @@ public final class WorkerBenchmark implements ReplicaLookup {
     }
 
     private List<Update> readRows(ReadSpec spec, IntStream partitions) {
+        if (usesLookUps) {
+            LookUpTarget target = LookUpTarget.find(spec, ITEMS);
+            LookUp lookUp = target.createLookUp(
+                    target.condition().keys().iterator().next(),
+                    LookUp.encodePartitions(partitions.boxed().toList()),
+                    log.getLastTimestamp(),
+                    0);
+            LookUpResult result = new LookUpReader(lookUp, lookUp.timestamp()).readResult(this);
+            Verify.verify(!result.isDeclined(), "%s was declined", lookUp);
+            return target.selectRows(result.rows());
+        }
         var cursors = partitions
                 .mapToObj(partition -> new WorkerProtocol.PartitionCursor(partition, Bytes.EMPTY))
                 .toList();
