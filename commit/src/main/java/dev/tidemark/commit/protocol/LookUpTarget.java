@@ -1,5 +1,7 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -67,7 +69,8 @@ public record LookUpTarget(
 
     /** Returns the result of the read, given the {@code rows} of all its look-ups. */
     public List<Update> selectRows(List<Row> rows) {
-        RowSelector selector = filter == null || rows.isEmpty() ? null : RowSelector.compile(condition, filter);
+        RowSelector selector =
+                filter == null || rows.isEmpty() || repeatsKey(filter) ? null : RowSelector.compile(condition, filter);
         List<Update> updates = new ArrayList<>(rows.size());
         for (Row row : rows) {
             if (selector == null || selector.matchesFilter(row)) {
@@ -75,6 +78,18 @@ public record LookUpTarget(
             }
         }
         return updates;
+    }
+
+    /** Returns whether {@code predicate} only compares the key column with the one key, which every row of the look-ups passes. */
+    private boolean repeatsKey(Expression predicate) {
+        return predicate instanceof Expression.Comparison comparison
+                && comparison.operator() == ComparisonOperator.EQUAL
+                && comparison.left() instanceof Expression.Column column
+                && comparison.right() instanceof Expression.Constant constant
+                && constant.value() != null
+                && condition.columns().equals(List.of(column.index()))
+                && condition.keys().size() == 1
+                && condition.keys().contains(KeyCodec.encode(constant.value()));
     }
 
     private static boolean hasFewKeys(KeyCondition.Equal condition) {

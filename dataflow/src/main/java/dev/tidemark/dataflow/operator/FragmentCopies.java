@@ -96,12 +96,11 @@ final class FragmentCopies {
         int tableId = ((Plan.Scan) allRows.source()).tableId();
         AccessPathEvaluator baseAccess = new AccessPathEvaluator(
                 rows.source() instanceof Plan.Scan base ? base.access() : new AccessPath.Full());
+        List<Integer> outputColumns =
+                allRows.outputs().stream().map(Expressions::findColumn).toList();
         Node additiveRows = new ScanNode(access, (condition, context) -> {
             Accumulation bound = ScanNode.bindAccumulation(accumulation, context);
-            List<Integer> baseColumns = condition.getColumns().stream()
-                    .map(allRows.outputs()::get)
-                    .map(Expressions::findColumn)
-                    .toList();
+            List<Integer> baseColumns = mapColumns(condition.getColumns(), outputColumns);
             return new ReadSpec(
                     tableId,
                     baseColumns.isEmpty() || baseColumns.contains(-1)
@@ -113,6 +112,9 @@ final class FragmentCopies {
                             new ReadSpec.StoredAccumulation(
                                     copy.id(), toStoredCondition(condition), bindFilter(context))));
         });
+        if (copy == fragment.table().indexes().getFirst()) {
+            return additiveRows;
+        }
         return new LinearNode(additiveRows) {
             @Override
             UpdateCursor transformUpdates(UpdateCursor updates, Execution execution) {
@@ -124,8 +126,13 @@ final class FragmentCopies {
     }
 
     private KeyCondition toStoredCondition(KeyCondition condition) {
-        return condition.withColumns(
-                condition.getColumns().stream().map(positions::get).toList());
+        return condition.withColumns(mapColumns(condition.getColumns(), positions));
+    }
+
+    private static List<Integer> mapColumns(List<Integer> columns, List<Integer> mapping) {
+        return columns.size() == 1
+                ? List.of(mapping.get(columns.getFirst()))
+                : columns.stream().map(mapping::get).toList();
     }
 
     private @Nullable Expression bindFilter(StatementContext context) {

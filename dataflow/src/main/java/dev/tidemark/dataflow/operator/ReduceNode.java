@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param monotonic whether a load of committed rows yields any retractions before all insertions, so that min and max
  *     need not keep every value. The uncommitted changes of a transaction arrive last.
  */
-record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic, List<ValueUsage> usages)
+record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic, List<ValueUsage> usages, List<Integer> groupColumns)
         implements Node {
     private static final int SUM_BYTES = 56;
 
@@ -29,7 +29,8 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
                 monotonic,
                 IntStream.range(0, layout.keys().size())
                         .mapToObj(index -> ValueUsage.of(layout, index))
-                        .toList());
+                        .toList(),
+                IntStream.range(0, layout.groupWidth()).boxed().toList());
     }
 
     @Override
@@ -54,7 +55,7 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
             super(
                     execution,
                     input,
-                    IntStream.range(0, layout.groupWidth()).boxed().toList());
+                    groupColumns);
             shape = new AggregateGroup.Shape(
                     layout,
                     keyWidth,

@@ -77,7 +77,22 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     }
 
     static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {
-        return unbound.mapExpressions(expression -> ConstantFolder.bindContext(expression, context));
+        return new Accumulation(
+                unbound.filter() == null ? null : ConstantFolder.bindContext(unbound.filter(), context),
+                bindExpressions(unbound.keys(), context),
+                bindExpressions(unbound.sums(), context),
+                unbound.extremeKeyCount());
+    }
+
+    private static List<Expression> bindExpressions(List<Expression> unbound, StatementContext context) {
+        for (Expression expression : unbound) {
+            if (!(expression instanceof Expression.Column)) {
+                return unbound.stream()
+                        .map(element -> ConstantFolder.bindContext(element, context))
+                        .toList();
+            }
+        }
+        return unbound;
     }
 
     @Override

@@ -69,6 +69,11 @@ final class RecentChanges {
         this.maxWindowBytes = pool.getCapacityBytes() / MEMORY_DIVISOR;
     }
 
+    /** Returns false if {@link #findUpdates} would find no window of {@code tableId}, unless one opens meanwhile. */
+    boolean hasWindow(int tableId) {
+        return windows.get(tableId) instanceof SharedWindow shared && shared.window != null;
+    }
+
     /** Notes a read with {@code readCost} that goes to the workers, and returns whether a window covers what follows it. */
     boolean recordMiss(Reader reader, long timestamp, long readCost) {
         SharedWindow shared = windows.get(reader.getTableId());

@@ -161,7 +161,7 @@ public final class ResultCache {
         }
 
         UpdateCursor openRows() {
-            Entry entry = entries.getIfPresent(key);
+            Entry entry = changes.hasWindow(reader.getTableId()) ? entries.getIfPresent(key) : null;
             if (entry == null || entry.catalogVersion != reader.getCatalogVersion()) {
                 return readFromWorkers(null);
             }
