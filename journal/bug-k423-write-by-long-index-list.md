@@ -4,20 +4,24 @@
 
 **Symptom.** On 40,000 rows, `UPDATE ... WHERE a = ANY ($1)` with 200,000 values took 23 s or more through an index, on three nodes with four cores. Without the index it took 0.8 s. The results are right.
 
-**Cause.** From thread dumps: every page receives, hashes and sorts the whole list, and looks each key up in its partitions. A write that workers evaluate sends a request for each partition.
-A read with many matches has the same cost for each page of 256 KB.
+**Cause.** Every page of every partition received and hashed the whole list, three times: in the condition, in the filter and in the write that the worker evaluates. Decoding and the garbage collector took over half of the time.
 
-**Failed attempt.** The gateway evaluated such a write, so that a request covers several partitions. In one run on three busy cores it took 15 s instead of 25 s, and beside a writer it still timed out after 25 s. The change was undone.
+**Failed attempt.** The gateway evaluated such a write, so that a request covers several partitions. In one run on three busy cores it took 15 s instead of 25 s, and beside a writer it still timed out after 25 s.
 
-**Fix, in part.** A partition with at most four rows for each of 1,024 or more keys is scanned, and the keys are neither sorted nor sought. On one node
-with four cores, one run each and 200,000 values, the UPDATE took 2.2 s instead of 5.1 on 40,000 rows, and 5.2 s instead of 6.6 on 2 million.
-The earlier figures are from a build before several other changes. With 30,000 values on 2 million rows, which still uses the index, it took 0.8 to 1.1 s
-against 0.5 s. Three nodes were not measured again.
+**Fix.** First, a partition with at most four rows for each of 1,024 or more keys is scanned. The gateway also sorts the list once, instead of each page, which lowered the CPU time of an UPDATE with 30,000 values
+by 35%: the medians of 12 executions were 0.97 s before and 0.65 s after, and those of 0.4.0 in the same two series 0.76 and 0.55 s.
 
-Half of the workers' time in that case went to choosing paths, mostly to sorting the list again for each request and page. The gateway now sorts it once, which lowered the CPU time by 35%. The medians of 12 executions were
-0.97 s before and 0.65 s after, and those of 0.4.0 in the same two series 0.76 and 0.55 s.
+Then `LongKeyList` divided a list of over 16,384 keys into reads of 8,192, and removed it from the filter and
+the write. A catch-up reads the table's changes and selects them on the gateway. Dividing without simplifying the write made the first UPDATE below slower, at 7.2 to 7.8 s.
 
-**Open.** Every page still receives and hashes the whole list. A profile on 2 million rows shows most of the time in scans, in both the look-up pool and the
-pool for writes, and a read of changes still sorts the keys. A full fix must divide the list among requests, also in catch-ups.
+| 200,000 values; CPU seconds of three nodes on four busy cores, three warm runs each, not alternating | Before dividing | After |
+|---|---|---|
+| UPDATE, 40,000 rows | 5.1, 6.5, 5.4 | 2.8, 2.9, 2.6 |
+| SELECT | 1.8, 2.3, 1.2 | **2.2, 2.7, 2.1** |
+| UPDATE, 1.5 million rows | 8.5, 13.6, 16.7 | 3.1, 3.3, 2.7 |
+| SELECT | 6.5, 6.7, 4.8 | 1.9, 1.4, 2.2 |
+| `count(*)` | 6.2, 8.7, 7.7 | 1.8, 1.9, 1.9 |
 
-**Tests.** `KeyListReadTest`, and an expected failure in `KnownKeyListIssuesTest`, which now passes on an idle machine.
+Each now takes 0.7 to 1.7 s. **Cost:** a small table is scanned once for each part, as is any table while its index is being built. Each partition still looks for every key.
+
+**Tests.** `LongKeyListTest`, `LargeQueryTest.writesByALongListOfIndexKeysChangeExactlyItsRows` and `KeyListReadTest`.

@@ -36,17 +36,17 @@ if it did no work. A hop to a sleeping vCPU took about 70 µs, and one to a poll
 | Pausing a loop until 300 or 600 µs after its last poll, for larger batches | Read p99 of 34 and 33 ms against 40 to 72 at 7,000 corrections/s; with three loops 55 and 53 against 56 to 68. Within the noise, because a busy loop already batches. It would slow every closed loop | No |
 | Packing sessions onto fewer loops | With 1, 2, 4 and 8 loops per node, 32 sessions read 45,000, 47,000, 61,000 and 79,000/s. The guess that busy loops would beat sleeping ones was wrong | No |
 | Polling for 100 µs before each sleep | 127,000 against 77,000 to 79,000 reads/s with 32 sessions, and 6,400 against 3,100 with one. No change with 256. UPDATEs fell from 16,100 to 14,300/s, and `freight` used 2 more cores for nothing | Only under `SpinPolicy` |
-| Combining a gateway's reads for one worker into one call | Not built. The transport already writes all waiting calls of a connection at once, and between hosts holds them back to fill a packet. What would remain is a frame and a future per read | No |
+| Combining a gateway's reads for one worker into one call | Built later, as [look-ups](look-ups.md). At first not: the transport already writes all waiting calls of a connection at once, and between hosts holds them back to fill a packet. What would remain is a frame and a future per read | No |
 | Reads prefer the replica in their zone | It also puts a gateway's reads for a group on one connection. Not measured | Yes |
 
-`SpinPolicy` polls only on a loop with at most 8 sessions, whose recent waits were short, that was not preempted, and that has not just committed. With three nodes and the client on four shared cores:
+`SpinPolicy` then polled only on a loop with at most 8 sessions, whose recent waits were short, that was not preempted, and that has not just committed. With three nodes and the client on four shared cores:
 
 | Per second, without; with | 1 session | 6 | 24 |
 |---|---|---|---|
 | Reads | 3,650, 3,660; 7,820, 5,640 | 13,100, 11,100; 19,400, 24,400 | 23,400, 19,900; 26,900, 25,400 |
 | UPDATEs, before the rule for commits | 940, 760; 920, 650 | 2,750, 2,920; 2,270, 3,060 | 5,740, 6,080; 4,720, 5,150 |
 
-A repetition with that rule was useless, because the rates still rose fourfold from the first run to the last. The policy has not run on 32 cores.
+A repetition with that rule was useless, because the rates still rose fourfold from the first run to the last. [On 32 cores](look-ups.md#point-reads) it gains 60 to 70% with 32 sessions.
 
 ## Long work on the loops
 

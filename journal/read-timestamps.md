@@ -12,7 +12,7 @@ earlier call, for the leader's earlier round, and for its worker to apply the en
 | A leader lease | 3.0 times the rate in a prototype. It needs a clock. Rejected |
 | The timestamp in shared memory | 5.3 times. It works only on one host. Rejected |
 | Each event loop asks the leader and one follower at once | 2.3 times in a prototype without hedging. Chosen where the leader is on the gateway's host |
-| The same between hosts | Not built: it multiplies the leader's packets by the number of loops, and they are the first ceiling of a large cluster. The gateway's sessions share calls there. The nodes divide 48 calls in flight among themselves, with 1 to 4 each, spread over the round trip |
+| The same between hosts | Not built: it multiplies the leader's packets by the number of loops, and they are the first ceiling of a large cluster. The gateway's sessions share calls there. The nodes divide 128 calls in flight among themselves, with 1 to 4 each, spread over the round trip. With 48, each of 27 nodes had one, and four lowered the read p99 at a tenth of the peak day from 28 to 20 ms in one run |
 
 The follower is the one that last answered first, which is the local one if there is one, and otherwise usually the nearest. Overlapping responses
 are new, so `SnapshotTracker` installs a catalog and a topology only from a response with a later timestamp.

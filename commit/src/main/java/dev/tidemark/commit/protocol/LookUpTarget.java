@@ -1,15 +1,15 @@
 package dev.tidemark.commit.protocol;
 
-import dev.tidemark.core.KeyCodec;
-import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import java.util.ArrayList;

@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param monotonic whether a load of committed rows yields any retractions before all insertions, so that min and max
  *     need not keep every value. The uncommitted changes of a transaction arrive last.
  */
-record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic, List<ValueUsage> usages, List<Integer> groupColumns)
+record ReduceNode(
+        Node input,
+        AggregateLayout layout,
+        int keyWidth,
+        boolean monotonic,
+        List<ValueUsage> usages,
+        List<Integer> groupColumns)
         implements Node {
     private static final int SUM_BYTES = 56;
 
@@ -52,10 +58,7 @@ record ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean mono
         private final AggregateGroup.Shape shape;
 
         ReduceOperator(Execution execution) {
-            super(
-                    execution,
-                    input,
-                    groupColumns);
+            super(execution, input, groupColumns);
             shape = new AggregateGroup.Shape(
                     layout,
                     keyWidth,

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import java.util.Iterator;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -184,7 +184,8 @@ public final class ClusterSource implements DataSource {
     }
 
     private UpdateCursor openLookUps(LookUpCall call, ReadSpec spec, long timestamp) {
-        return new LookUpCursor(call, context.memory(), scannedRowCount, () -> openCursor(spec, null, timestamp, false));
+        return new LookUpCursor(
+                call, context.memory(), scannedRowCount, () -> openCursor(spec, null, timestamp, false));
     }
 
     private @Nullable LongKeyList findLongList(ReadSpec spec) {

@@ -1,30 +1,30 @@
 package dev.tidemark.gateway.read;
 
-import java.util.Iterator;
-import java.util.ArrayList;
-import dev.tidemark.commit.change.RowLocalWrite;
-import java.util.stream.Stream;
-import dev.tidemark.commit.change.Updates;
-import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.dataflow.source.Cursors;
 import com.google.common.collect.Iterators;
+import dev.tidemark.commit.change.RowLocalWrite;
+import dev.tidemark.commit.change.Updates;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Accumulation;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,8 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
     static @Nullable LongKeyList find(ReadSpec spec, TableDefinition table) {
         if (!(spec.condition() instanceof KeyCondition.Equal condition)
                 || condition.keys().size() <= 2 * MAX_KEYS_PER_READ
-                // A request has only the primary keys of its partitions, and each part of another list would scan the table.
+                // A request has only the primary keys of its partitions, and each part of another list would scan the
+                // table.
                 || condition.columns().equals(table.primaryKey())
                 || !table.hasCompleteKey(condition.columns())) {
             return null;
@@ -48,13 +49,18 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
         ReadSpec.Reduction reduction = spec.reduction();
         if (reduction instanceof ReadSpec.Accumulate(Accumulation sums, var stored) && stored == null) {
             reduction = new ReadSpec.Accumulate(
-                    new Accumulation(remover.removeOptionalLists(sums.filter()), sums.keys(), sums.sums(), sums.extremeKeyCount()),
+                    new Accumulation(
+                            remover.removeOptionalLists(sums.filter()),
+                            sums.keys(),
+                            sums.sums(),
+                            sums.extremeKeyCount()),
                     null);
         } else if (reduction != null && !(reduction instanceof ReadSpec.Columns)) {
             return null;
         }
         return new LongKeyList(
-                new ReadSpec(spec.tableId(), condition, remover.removeOptionalLists(spec.filter()), reduction), condition);
+                new ReadSpec(spec.tableId(), condition, remover.removeOptionalLists(spec.filter()), reduction),
+                condition);
     }
 
     /** Returns reads of up to {@link #MAX_KEYS_PER_READ} keys each, which it creates on demand. */
@@ -69,7 +75,12 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
         List<RowLocalWrite.Step> steps = new ArrayList<>(write.steps());
         // After a projection, the columns are no longer those of the table.
         if (!steps.isEmpty() && steps.getFirst().isFilter()) {
-            steps.set(0, new RowLocalWrite.Step(new ListRemover(condition).removeLists(steps.getFirst().expression()), true));
+            steps.set(
+                    0,
+                    new RowLocalWrite.Step(
+                            new ListRemover(condition)
+                                    .removeLists(steps.getFirst().expression()),
+                            true));
         }
         return new RowLocalWrite(steps, write.target(), write.minReferencedBytes());
     }
@@ -83,7 +94,8 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
     private List<Update> selectUpdates(List<Update> batch) {
         Stream<Update> selected = batch.stream().filter(update -> condition.matches(update.row()));
         return spec.reduction() instanceof ReadSpec.Columns columns
-                ? selected.map(update -> new Update(columns.projectRow(update.row()), update.diff())).toList()
+                ? selected.map(update -> new Update(columns.projectRow(update.row()), update.diff()))
+                        .toList()
                 : Updates.accumulate(spec, selected.toList());
     }
 

@@ -40,7 +40,8 @@ public final class RowScan implements UpdateCursor {
         parts = longList == null ? List.of(spec).iterator() : longList.divideRead();
         this.callStarter = callStarter;
         this.scannedRowCount = scannedRowCount;
-        lookUps = lookUpCall == null ? null : new LookUpCursor(lookUpCall, memory, scannedRowCount, () -> Cursors.EMPTY);
+        lookUps =
+                lookUpCall == null ? null : new LookUpCursor(lookUpCall, memory, scannedRowCount, () -> Cursors.EMPTY);
         call = lookUpCall == null ? startNextPart() : null;
     }
 

@@ -479,8 +479,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         return new StageableScan(scan, (write, listener) -> stageRemainingRows(scan, write, listener));
     }
 
-    private UpdateCursor stageRemainingRows(
-            RowScan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
+    private UpdateCursor stageRemainingRows(RowScan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
         SpillQueue unevaluatedRows = new SpillQueue();
         try {
             scan.evaluateRemainingPages(write, page -> {

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.source.KeyCondition;
@@ -17,7 +18,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.core.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,11 +48,14 @@ class LongKeyListTest {
         LongKeyList list = LongKeyList.find(spec, TABLE);
         int wholeBytes = Codec.of(ReadSpec.class).encode(spec).length;
 
-        assertThat(Streams.stream(list.divideRead()).mapToInt(part -> Codec.of(ReadSpec.class).encode(part).length).sum())
+        assertThat(Streams.stream(list.divideRead())
+                        .mapToInt(part -> Codec.of(ReadSpec.class).encode(part).length)
+                        .sum())
                 .isLessThan(wholeBytes * 3 / 4);
         assertThat(Codec.of(ReadSpec.class).encode(list.removeCondition())).hasSizeLessThan(100);
         RowLocalWrite write = new RowLocalWrite(List.of(new RowLocalWrite.Step(spec.filter(), true)), TABLE, 0);
-        assertThat(Codec.of(RowLocalWrite.class).encode(list.simplifyWrite(write))).hasSizeLessThan(1000);
+        assertThat(Codec.of(RowLocalWrite.class).encode(list.simplifyWrite(write)))
+                .hasSizeLessThan(1000);
     }
 
     @Test
@@ -66,7 +69,8 @@ class LongKeyListTest {
                 new Expression.Not(ownList),
                 new Expression.And(List.of(ownList, createMembership(ID, codes))),
                 new Expression.And(List.of(
-                        ownList, createMembership(CODE, LongStream.of(codes).skip(5000).toArray()))))) {
+                        ownList,
+                        createMembership(CODE, LongStream.of(codes).skip(5000).toArray()))))) {
             ReadSpec spec = createSpec(filter);
             LongKeyList list = LongKeyList.find(spec, TABLE);
             List<Row> expected = selectRows(spec, rows);
@@ -84,7 +88,8 @@ class LongKeyListTest {
 
     @Test
     void listWithoutAnIndexIsNotDivided() {
-        assertThat(LongKeyList.find(createSpec(null), TABLE.withIndexes(List.of()))).isNull();
+        assertThat(LongKeyList.find(createSpec(null), TABLE.withIndexes(List.of())))
+                .isNull();
     }
 
     private ReadSpec createSpec(Expression filter) {

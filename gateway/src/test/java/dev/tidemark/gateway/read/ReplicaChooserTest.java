@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -80,7 +80,8 @@ class ReplicaChooserTest {
     @Test
     void aboutTheSlowestThreePercentOfLookUpsAreHedged() {
         ReplicaChooser chooser = new ReplicaChooser(8, Platform.SYSTEM);
-        long[] latencies = new SplittableRandom(1).longs(20_000, 2_000_000, 6_000_000).toArray();
+        long[] latencies =
+                new SplittableRandom(1).longs(20_000, 2_000_000, 6_000_000).toArray();
         int hedgeCount = 0;
         for (long latencyNanos : latencies) {
             hedgeCount += latencyNanos > chooser.getLookUpHedgeDelayNanos() ? 1 : 0;

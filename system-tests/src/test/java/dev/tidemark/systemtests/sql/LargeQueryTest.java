@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.sql;
 
-import java.util.concurrent.FutureTask;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -99,10 +99,16 @@ class LargeQueryTest extends ThreeNodeFixture {
             }
 
             assertThat(rowCounts.get()).containsExactly(20_000, 10_000);
-            assertThat(listRows(client, "SELECT id % 6, mass, count(*), sum(revision) FROM crates GROUP BY 1, 2 ORDER BY 1"))
+            assertThat(listRows(
+                            client,
+                            "SELECT id % 6, mass, count(*), sum(revision) FROM crates GROUP BY 1, 2 ORDER BY 1"))
                     .map(row -> String.join(" ", row))
                     .containsExactly(
-                            "1 0 10000 " + revision, "2 0 10000 0", "3 1 10000 " + revision, "4 0 10000 0", "5 0 10000 0");
+                            "1 0 10000 " + revision,
+                            "2 0 10000 0",
+                            "3 1 10000 " + revision,
+                            "4 0 10000 0",
+                            "5 0 10000 0");
         }
     }
 

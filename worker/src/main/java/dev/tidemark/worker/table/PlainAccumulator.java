@@ -62,8 +62,9 @@ final class PlainAccumulator {
 
     /** Returns null if {@code accumulation} has a filter, or computes anything but counts and sums of columns. */
     static @Nullable PlainAccumulator tryCreate(Accumulation accumulation) {
-        int[] keyColumns =
-                accumulation.keys().stream().mapToInt(PlainAccumulator::findColumn).toArray();
+        int[] keyColumns = accumulation.keys().stream()
+                .mapToInt(PlainAccumulator::findColumn)
+                .toArray();
         int[] sumColumns = new int[accumulation.sums().size()];
         boolean[] isCount = new boolean[sumColumns.length];
         for (int index = 0; index < sumColumns.length; index++) {

@@ -1,8 +1,5 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
-import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
-import dev.tidemark.commit.protocol.LookUpTarget;
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
@@ -15,6 +12,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
+import dev.tidemark.commit.protocol.LookUpTarget;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -164,8 +164,7 @@ public final class WorkerBenchmark implements ReplicaLookup {
     }
 
     private void measureRead(String name, int readCount, Runnable read) throws Exception {
-        timer.measurePhase(
-                name, readCount, () -> IntStream.range(0, readCount).forEach(_ -> read.run()));
+        timer.measurePhase(name, readCount, () -> IntStream.range(0, readCount).forEach(_ -> read.run()));
     }
 
     private void readKey() {

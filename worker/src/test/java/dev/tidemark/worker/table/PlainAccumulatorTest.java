@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
-import dev.tidemark.core.SqlType;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -87,6 +87,7 @@ class PlainAccumulatorTest {
     }
 
     private static BiConsumer<byte[], byte[]> collectEntries(Map<Bytes, Row> entries) {
-        return (key, value) -> assertThat(entries.put(Bytes.wrap(key), Row.wrapEncoded(value))).isNull();
+        return (key, value) ->
+                assertThat(entries.put(Bytes.wrap(key), Row.wrapEncoded(value))).isNull();
     }
 }

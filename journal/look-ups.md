@@ -1,0 +1,79 @@
+# Combined look-ups
+
+This continues [the read path](read-path.md) and [the worker's costs](worker-costs.md).
+
+## Problem
+
+In the peak mix a fifth of the reads are of views, and they cost more than all reads by key. The profile was flat, and the code ran with cold caches, about ten times slower than in a loop. So the number of
+distinct methods and messages per read counted. Each request carried expression trees, which the worker decoded and compiled, and it planned the read again for each partition. The gateway kept three sets for each partition.
+
+On 24 workers, 350,000 statements/s made 670,000 calls/s. No machine was out of CPU time, but a hop took 3.5 to 4.4 ms instead of 1.3, because of the packets.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **A flat request that names a keyspace and a key, and that a worker may decline** | Chosen. Paging, errors and memory limits stay in the paged read, so the new path has none of them |
+| **One call for the look-ups of a loop's turn; with many groups, for those of the gateway in a part of a round trip** | Chosen. A gateway sends about 8 packets per round trip, or one to each group every 2 ms if that is more |
+| Readers of one view at one timestamp share a call for all groups | Not built. At the peak day a gateway has one or two reads of a view per timestamp, over 500 groups |
+| Cached groups that the write tracker validates | Not built. A group changes over 200 times a second, and a gateway reads it about twice |
+| The same for index values | Not built. The leader would have to decode rows, and by calculation only 35% of the reads of `held_shipments` would hit |
+| Reading a view at a guessed later timestamp while the leader is asked | Not built. A worker gets an entry about one round trip after its commit, so the read would wait there instead |
+| Evaluating small joins and groups without a dataflow | Not built: a second implementation of five operators for an estimated 1.5% of the CPU time. Three sites that bound, compiled and hashed expressions for each read were fixed instead, and not measured apart |
+| Merging the partitions' index entries for a page in index order | Not built. By calculation, on 12 partitions a page of 50 rows now looks up about 160 rows, and would look up 50. It cannot cost what a read by key does |
+| Timestamps in rounds of 1 or 2 ms for sessions with a long think time ([patch](read-timestamps-rounds.patch)) | Rejected; see below |
+
+The look-ups that may wait for their worker have a separate call. The gateway tells them apart by the frontier in that worker's last response.
+
+The first version declined every look-up while the worker had page faults, and each decline makes 32 reads skip the attempt. A quarter of the reads then took the old path. Such a batch now runs in a pool.
+
+A look-up is hedged at about the 97th percentile of the latency, and after at least 1 ms, instead of at four times the mean and at least 3 ms. A read of eight groups meets the slowest 1% of one worker in 8% of its executions.
+
+## Measurements
+
+Switches in one warm cluster of nine nodes on an otherwise idle machine with 32 vCPUs: the peak mix, 7.5 million shipments, 5 s for each arm, in the order A B C D D C B A. Latencies are medians of each second's p50 / p99, in ms.
+"Paged" has no speculative reads either, because those are now look-ups. The runs verified.
+
+| 8,000 corrections/s; steal at most 0.1 | Cores of gateways and workers | Of the log | Correction | Read by key | View |
+|---|---|---|---|---|---|
+| Paged | 16.0; 15.2 | 3.0; 3.4 | 19 / 66; 13 / 55 | 10.8 / 53; 8.0 / 50 | 14.7 / 61; 10.9 / 55 |
+| **Look-ups** | 14.7; 14.2 | 3.4; 3.5 | 13 / 55; 9.8 / 54 | 6.2 / 42; 5.0 / 41 | 10.0 / 56; 7.9 / 53 |
+| And rounds of 1 ms | 15.1; 14.3 | 3.1; 3.4 | 14 / 61; 8.5 / 45 | 8.3 / 51; 5.5 / 37 | 11.3 / 59; 7.6 / 43 |
+| And rounds of 2 ms | 14.3; 14.1 | 3.1; 3.2 | 11 / 47; 11 / 60 | 7.5 / 43; 7.0 / 48 | 10.2 / 48; 9.5 / 58 |
+
+At 5,000/s, with a steal of up to 3.5 cores, the paged arms used 14.0 and 14.5 cores and the look-ups 13.8 and 13.9, and no difference in latency exceeded the noise. A run at 6,500/s lost up to 15 cores to steal, and decides nothing.
+
+The guess that rounds would save a tenth of the CPU time was wrong. **The nodes use about the same 14 cores at 5,000 and at 8,000 corrections/s**, because busy loops form batches by themselves, and the p99 is far above 20 ms while a quarter of the machine is idle.
+So the CPU time per read does not set the capacity at that limit.
+
+### Point reads
+
+pgbench with prepared statements and 12 threads, a million rows, three nodes beside one PostgreSQL 18 server, 3 s for each arm, three runs. The figures are thousands per second. Steal was 0.07, 0.36 and 0.43 cores.
+
+| | 32 sessions | 256 |
+|---|---|---|
+| Paged | 132, 126, 112 | 288, 271, 270 |
+| Look-ups | 142, 125, 132 | 300, 278, 260 |
+| Without polling | 85, 77, 77 | 297, 276, 276 |
+| **Polling on loops with up to 64 sessions instead of 8** (the code has 32) | 142, 133, 132 | 342, 314, 298 |
+| One timestamp call in flight per loop instead of two | 135, 130, 118 | 287, 246, 257 |
+| PostgreSQL | 185, 172, 164 | 205, 174, 174 |
+
+That is 0.77 to 0.80 and 1.7 to 1.8 times PostgreSQL's rate. But on another machine and [through JDBC](read-path.md#the-floor), PostgreSQL reached 513,000 and 356,000/s or more, so these ratios depend on the client and the host.
+
+### One worker
+
+`WorkerBenchmark`, 12 partitions, one run on four busy cores, in µs of CPU time. It omits the codecs and the calls, where most of the saving is.
+
+| | Paged | Look-up |
+|---|---|---|
+| By key | 3.6 | 3.4 |
+| Index value with 20 rows; without rows | 79; 19 | 65; 10 |
+| One prefix of an aggregate, 4 groups | 64 | 53 |
+
+**The goal that these cost about what a read by key does is missed.** Each partition has its own layers, so the floor is about 1 µs for each partition without rows, 4 µs for each with groups, and a read by key for each row. Only one structure for all partitions of a worker would lower it.
+
+## Maintaining the aggregates
+
+`freight` has no hidden table, so its views cost only the apply thread: 0.48 of 22 cores in the peak mix, of which accumulating took 0.29 and the memtable 0.19. `PlainAccumulator` computes counts and integer sums from the encoded rows.
+Applying a row, with its table and index, took 1.82, 1.44, 1.40, 1.20, 1.57, 1.53 and 1.73 µs before, and 1.34, 1.68, 1.12, 1.53, 0.99, 1.34 and 1.49 after, alternating in the same benchmark: **11% less, with overlapping ranges**.
