@@ -20,3 +20,18 @@ An earlier attempt planned every statement with the catalog of the snapshot. A w
 
 `SnapshotColumns` instead takes the latest catalog, and restores only the names and the visibility of columns. A statement that shows no changed column has the same plan under both, and commits.
 One that does can be answered, and the commit plans it again without the restored columns.
+
+## Foreign keys
+
+A deferred check could outlive its key or its table. PostgreSQL refuses such DDL with 55006. Here the DDL first runs the pending checks of the keys that it drops or replaces, for the last time,
+so the final check never has to find a key again in another catalog.
+
+## Rewrites
+
+| Option | Verdict |
+|---|---|
+| Convert the rows in place | Rejected unbuilt. History, indexes, catch-up and backups would all meet rows of two types under one table id, and a new primary key moves every row anyway |
+| A hidden new column, filled by an UPDATE | Rejected unbuilt. It changes the order of the columns, and cannot change a key |
+| A new table, filled by one INSERT (chosen) | Staging, catch-up and the checks of keys exist. The INSERT is planned against the catalog before the change, in which the pending table has its unique constraints but no foreign keys |
+
+Views are planned again from their `ViewCreation`, under new ids: with the old ids, `AS OF` would read their empty new storage instead of being refused.

@@ -50,6 +50,7 @@ public record DdlStatement(
     Effect applySteps(Catalog original, int firstId) {
         Catalog catalog = original.withDefinitions(firstId, original.tables(), original.views());
         boolean hasChanged = false;
+        Catalog writeCatalog = null;
         List<StatementPlan.Write> writes = new ArrayList<>();
         List<SqlError> notices = new ArrayList<>();
         for (DdlStep step : plan.steps()) {
@@ -61,17 +62,19 @@ public record DdlStatement(
             catalog = result.catalog();
             hasChanged = true;
             writes.addAll(result.writes());
+            writeCatalog = result.writeCatalog();
         }
         if (!hasChanged) {
             return new Effect(null, List.of(), notices, List.of(), firstId);
         }
         Catalog changed = catalog.withRetiredNames(original.retiredNames()).toPrivate();
+        Catalog planned = writeCatalog == null ? changed : writeCatalog.toPrivate();
         return new Effect(
                 changed,
                 Stream.concat(
                                 Stream.ofNullable(EmptyWrites.planFinalChecks(original, changed))
                                         .map(write -> ExecutablePlan.compile(write, original)),
-                                writes.stream().map(write -> ExecutablePlan.compile(write, changed)))
+                                writes.stream().map(write -> ExecutablePlan.compile(write, planned)))
                         .toList(),
                 notices,
                 DraftTables.listNewTables(original, changed),

@@ -17,6 +17,7 @@ import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -154,6 +155,9 @@ final class DdlExecutor {
             }
             PlannedStep planned = planStep(step, catalog, committer);
             nextUndo = planned.result().undo();
+            if (!last && !isUndo && nextUndo == null && planned.result().catalog() != null) {
+                return true;
+            }
             if (planned.catalog() instanceof Catalog changed) {
                 Long writtenCount = committer.commitCatalog(
                         changed,
@@ -185,7 +189,8 @@ final class DdlExecutor {
                 result,
                 changed,
                 result.writes().stream()
-                        .map(write -> ExecutablePlan.compile(write, changed))
+                        .map(write -> ExecutablePlan.compile(
+                                write, Objects.requireNonNullElse(result.writeCatalog(), changed)))
                         .toList());
     }
 

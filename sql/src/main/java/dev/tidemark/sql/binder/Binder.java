@@ -190,20 +190,28 @@ public final class Binder {
 
     /** Binds a CHECK constraint, for the catalog. Its columns are positions in {@code table}. */
     public Expression bindCheck(ExpressionNode node, TableDefinition table) {
-        List<Column> columns = IntStream.range(0, table.columns().size())
-                .mapToObj(position ->
-                        new Column(position, table.columns().get(position).type()))
-                .toList();
-        Expression predicate = new ExpressionBinder(
-                        context,
-                        Scope.EMPTY.createChild(Scope.createFields(table.name(), table, columns)),
-                        Clause.createScalarClause("check constraints"))
-                .bindCondition(node, "CHECK");
+        Expression predicate = createRowBinder(table, "check constraints").bindCondition(node, "CHECK");
         if (Expressions.isVolatile(predicate)) {
             throw SqlException.createUnsupported("a volatile function in a check constraint");
         }
         checkReadsNoNames("a check constraint");
         return ConstantFolder.foldConstants(predicate);
+    }
+
+    /** Returns the type of the USING clause {@code node} of a column of {@code table}, and throws unless it depends on one row alone. */
+    public SqlType inferConversionType(ExpressionNode node, TableDefinition table) {
+        return createRowBinder(table, "transform expressions").bind(node).type();
+    }
+
+    private ExpressionBinder createRowBinder(TableDefinition table, String clauseName) {
+        List<Column> columns = IntStream.range(0, table.columns().size())
+                .mapToObj(position ->
+                        new Column(position, table.columns().get(position).type()))
+                .toList();
+        return new ExpressionBinder(
+                context,
+                Scope.EMPTY.createChild(Scope.createFields(table.name(), table, columns)),
+                Clause.createScalarClause(clauseName));
     }
 
     /** A stored expression would not follow later changes of the catalog. */

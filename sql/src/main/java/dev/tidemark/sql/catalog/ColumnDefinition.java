@@ -124,6 +124,11 @@ public record ColumnDefinition(
         return withDeclaration(name, type, true, true, notNullName);
     }
 
+    /** Returns the column for a table that has no earlier rows. */
+    public ColumnDefinition withoutHistory() {
+        return withDeclaration(name, type, notNull, false, notNullName).withMissingValue(null);
+    }
+
     /** Replaces the default by the exact {@code value}. */
     public ColumnDefinition withDefault(@Nullable Expression value) {
         return withDefault(value, null);

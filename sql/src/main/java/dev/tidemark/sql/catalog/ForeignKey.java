@@ -51,6 +51,10 @@ public record ForeignKey(
         return deferral != Deferral.NOT_DEFERRABLE;
     }
 
+    public ForeignKey withParentTableId(int tableId) {
+        return new ForeignKey(name, columns, tableId, parentColumns, onDelete, onUpdate, deferral, validated);
+    }
+
     public ForeignKey withValidation() {
         return new ForeignKey(name, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, true);
     }

@@ -105,6 +105,10 @@ public record TableDefinition(
             return Expressions.TRUE.equals(predicate) && otherColumns != null ? otherColumns : List.of();
         }
 
+        public Index withId(int newId) {
+            return new Index(newId, name, columns, otherColumns, keys, predicate);
+        }
+
         public Index withPredicate(@Nullable Expression newPredicate) {
             return new Index(id, name, columns, otherColumns, keys, newPredicate);
         }
@@ -221,6 +225,22 @@ public record TableDefinition(
             builder.name = newName;
             builder.kind = newKind;
         });
+    }
+
+    /** Returns this table with another id or primary key, which its stored rows cannot follow. */
+    public TableDefinition withStorage(int newId, List<Integer> newPrimaryKey, String newPrimaryKeyName) {
+        return new TableDefinition(
+                newId,
+                name,
+                kind,
+                columns,
+                newPrimaryKey,
+                newPrimaryKeyName,
+                indexes,
+                uniqueConstraints,
+                checks,
+                accumulations,
+                foreignKeys);
     }
 
     public TableDefinition withColumns(List<ColumnDefinition> newColumns) {

@@ -36,6 +36,21 @@ public record ViewCreation(long startMicros, Map<String, String> settings, Map<I
                         .toList());
     }
 
+    /** Returns this for {@code catalog}, in which relations have been replaced as {@code newIds} says. A table may have lost its trailing row id. */
+    public ViewCreation replaceIds(Map<Integer, Integer> newIds, Catalog catalog) {
+        Map<Integer, Names> replaced = new TreeMap<>();
+        namesByRelationId.forEach((oldId, names) -> {
+            int id = newIds.getOrDefault(oldId, oldId);
+            int width = listNames(catalog, id).columnNames().size();
+            replaced.put(
+                    id,
+                    new Names(
+                            names.relationName(),
+                            names.columnNames().stream().limit(width).toList()));
+        });
+        return new ViewCreation(startMicros, settings, replaced);
+    }
+
     public StatementContext toContext() {
         return new StatementContext(Row.EMPTY, startMicros, 0, settings);
     }

@@ -79,6 +79,12 @@ final class CatalogEditor {
         return nextId++;
     }
 
+    /** Returns the first of {@code count} consecutive ids. */
+    int allocateIds(int count) {
+        nextId += count;
+        return nextId - count;
+    }
+
     Map<Integer, TableDefinition> getTables() {
         return tables;
     }

@@ -23,13 +23,14 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rules for changing a column without rewriting its stored values. */
+/** The rules for the type and the identity of a column. */
 final class ColumnChanges {
     private static final List<SqlType> INTEGER_TYPES = List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8);
     private static final List<Long> MAX_INTEGERS =
@@ -103,21 +104,35 @@ final class ColumnChanges {
         return column.withSequence(sequenceId, generatedAlways, serial, numbering);
     }
 
-    /** Returns the column at {@code position} with {@code type}, of which each of its values must be a value already. */
-    static ColumnDefinition widenType(TableDefinition table, int position, SqlType type) {
-        ColumnDefinition column = table.columns().get(position);
-        if (!isWidening(column.type(), type)) {
-            throw SqlException.createUnsupported("changing the type of a column from " + column.type() + " to " + type);
-        }
-        for (TableDefinition.CheckConstraint check : table.checks()) {
-            // Its arithmetic would keep the range of the old type.
-            if (INTEGER_TYPES.contains(type)
-                    && Expressions.collectColumns(check.predicate()).get(position)
-                    && LinearPlan.canFail(check.predicate())) {
-                throw SqlException.createUnsupported(
-                        "changing the type of an operand of constraint \"" + check.name() + "\"");
-            }
-        }
+    /** Returns whether the values and the constraints of the column at {@code position} are valid under {@code change} as they are stored. */
+    static boolean keepsStoredValues(TableDefinition table, int position, Definition.SetType change) {
+        // The arithmetic of a check would keep the range of the old type.
+        return onlyCasts(change)
+                && isWidening(table.columns().get(position).type(), change.type())
+                && !(isInteger(change.type())
+                        && table.checks().stream()
+                                .anyMatch(check -> Expressions.collectColumns(check.predicate())
+                                                .get(position)
+                                        && LinearPlan.canFail(check.predicate())));
+    }
+
+    /** Returns whether the USING clause of {@code change}, if any, is at most a cast of its column. */
+    static boolean onlyCasts(Definition.SetType change) {
+        ExpressionNode source = change.value() instanceof ExpressionNode.Cast cast
+                        && cast.type().equals(change.type())
+                ? cast.operand()
+                : change.value();
+        return source == null
+                || (source instanceof ExpressionNode.ColumnReference column
+                        && column.name().equals(change.columnName()));
+    }
+
+    static boolean isInteger(SqlType type) {
+        return INTEGER_TYPES.contains(type);
+    }
+
+    /** Returns {@code column} with {@code type}, of which each of its values must be a value already. */
+    static ColumnDefinition widenType(ColumnDefinition column, SqlType type) {
         return column.withType(type)
                 .withDefault(
                         column.defaultValue() == null
@@ -183,5 +198,16 @@ final class ColumnChanges {
                             other -> other != scan
                                     && Relations.collectOwnIds(other).get(id));
         });
+    }
+
+    static void checkStorable(String columnName, SqlType type) {
+        if (type.kind() == TypeKind.UNKNOWN || type.kind() == TypeKind.RECORD || type.kind() == TypeKind.VOID) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "column \"" + columnName + "\" has pseudo-type " + type);
+        }
+        if (type.kind() == TypeKind.REGCLASS) {
+            // Its values would keep the names that their relations had when they were stored.
+            throw SqlException.createUnsupported("a column of type regclass");
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayList;
@@ -82,7 +83,8 @@ public final class DdlPlanner {
                                     StoredLiterals.resolveLiterals(catalog, result.catalog(), context), context),
                             result.writes(),
                             result.notices(),
-                            result.undo());
+                            result.undo(),
+                            result.writeCatalog());
         };
     }
 
@@ -247,7 +249,7 @@ public final class DdlPlanner {
         DdlPlan onTable = planTableChange(
                 alter.name(),
                 alter.ifExists(),
-                alter.alterations().stream().anyMatch(DdlPlanner::addsKey),
+                alter.alterations().stream().anyMatch(DdlPlanner::mayNeedPendingTables),
                 (table, context) -> table.applyAlterations(alter.alterations(), context));
         if (!(alter.alterations().getFirst() instanceof Definition.Rename
                 || alter.alterations().getFirst() instanceof Definition.SetDefault)) {
@@ -266,17 +268,26 @@ public final class DdlPlanner {
         return new DdlPlan(steps, Map.of(), false);
     }
 
-    private static boolean addsKey(Definition.Alteration alteration) {
-        return alteration instanceof Definition.Key
-                || (alteration instanceof Definition.AddColumn add
-                        && add.constraints().stream().anyMatch(DdlPlanner::addsKey));
+    private static boolean mayNeedPendingTables(Definition.Alteration alteration) {
+        return switch (alteration) {
+            case Definition.Key _, Definition.SetType _, Definition.DropConstraint _, Definition.DropColumn _ -> true;
+            case Definition.AddColumn add ->
+                add.column().identity() != null
+                        || (add.column().defaultValue() != null
+                                && !(add.column().defaultValue() instanceof ExpressionNode.Literal))
+                        || add.constraints().stream().anyMatch(DdlPlanner::mayNeedPendingTables);
+            default -> false;
+        };
     }
 
     private DdlPlan planTableChange(
-            QualifiedName name, boolean ifExists, boolean addsKey, BiConsumer<TableEditor, StatementContext> change) {
+            QualifiedName name,
+            boolean ifExists,
+            boolean hasTwoSteps,
+            BiConsumer<TableEditor, StatementContext> change) {
         DdlStep lastStep = (catalog, context) ->
                 changeTable(catalog, name, ifExists, table -> change.accept(table, context), true);
-        if (!addsKey) {
+        if (!hasTwoSteps) {
             return new DdlPlan(List.of(lastStep), Map.of(), false);
         }
         return new DdlPlan(
@@ -288,7 +299,7 @@ public final class DdlPlanner {
                 false);
     }
 
-    /** An earlier step tries the whole change, but keeps only the key table of a new unique constraint. */
+    /** An earlier step tries the whole change, but keeps only the tables that the last one fills. */
     private DdlStep.Result changeTable(
             Catalog catalog, QualifiedName name, boolean ifExists, Consumer<TableEditor> change, boolean isLastStep) {
         CatalogEditor editor = new CatalogEditor(catalog);
@@ -302,6 +313,11 @@ public final class DdlPlanner {
         TableEditor table =
                 new TableEditor(editor, new Binder(createContext(catalog)), RelationNames.getTable(catalog, name));
         change.accept(table);
+        if (table.getRewrite().isRequired()) {
+            TableReplacement replacement =
+                    new TableReplacement(catalog, editor, table.getRewrite(), table.getTable(), systemCatalog);
+            return isLastStep ? replacement.replaceTable(table.getValidation()) : replacement.addPendingTables();
+        }
         TableDefinition.UniqueConstraint unique = table.getValidation().findUniqueConstraint(table.getTable());
         if (!isLastStep) {
             return unique == null
@@ -311,6 +327,7 @@ public final class DdlPlanner {
         if (unique != null) {
             PendingTables.checkPresent(catalog, unique.keyTableId());
         }
-        return editor.buildResult(table.getValidation().planWrites(table.getTable(), catalog));
+        return editor.buildResult(table.getValidation().planWrites(table.getTable(), catalog))
+                .withWriteCatalog(catalog);
     }
 }

@@ -18,13 +18,27 @@ public interface DdlStep {
      *
      * @param catalog the next version, or null if nothing changes, in which case the remaining steps are skipped
      * @param writes are planned against the new catalog and commit with it. If the command tag is {@code SELECT}, their row count is reported.
-     * @param undo the step to commit if the next one fails
+     * @param undo the step to commit if the next one fails. An earlier step without one has nothing to commit.
+     * @param writeCatalog the catalog before the step, if {@code writes} are planned against that instead
      */
     record Result(
             @Nullable Catalog catalog,
             List<StatementPlan.Write> writes,
             List<SqlError> notices,
-            @Nullable DdlStep undo) {}
+            @Nullable DdlStep undo,
+            @Nullable Catalog writeCatalog) {
+        public Result(
+                @Nullable Catalog catalog,
+                List<StatementPlan.Write> writes,
+                List<SqlError> notices,
+                @Nullable DdlStep undo) {
+            this(catalog, writes, notices, undo, null);
+        }
+
+        Result withWriteCatalog(Catalog original) {
+            return new Result(catalog, writes, notices, undo, original);
+        }
+    }
 
     /** The catalog lacks the table that a second step fills, because of concurrent DDL. The statement must start over. */
     final class MissingPendingTableException extends RuntimeException {

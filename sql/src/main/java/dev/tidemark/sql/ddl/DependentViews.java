@@ -4,12 +4,16 @@ import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the changes of {@code table} that would invalidate the stored plan of a view. */
 record DependentViews(CatalogEditor catalog, TableDefinition table) {
@@ -38,5 +42,39 @@ record DependentViews(CatalogEditor catalog, TableDefinition table) {
 
     List<ViewDefinition> findReaders(int position) {
         return ColumnChanges.findReaders(catalog.buildCatalog(), table.id(), position);
+    }
+
+    /** Drops the views whose grouping relies on the primary key {@code name}, which takes {@code cascade}. */
+    void dropUsersOfPrimaryKey(Binder binder, String name, boolean cascade) {
+        List<ViewDefinition> dependents = catalog.findDependents(table.id()).stream()
+                .filter(view -> view.schemaReferences() != null
+                        && view.schemaReferences().usesPrimaryKey(table.id()))
+                .toList();
+        new ObjectDropper(catalog, binder).dropDependents(dependents, "constraint " + name, cascade);
+    }
+
+    /** Returns the views that read the table directly or through others, each after those that it reads. */
+    List<ViewDefinition> listAllReaders() {
+        Map<Integer, ViewDefinition> readers = new LinkedHashMap<>();
+        collectReaders(table.id(), readers);
+        return List.copyOf(readers.values()).reversed();
+    }
+
+    private void collectReaders(int relationId, Map<Integer, ViewDefinition> readers) {
+        for (ViewDefinition view : catalog.findDependents(relationId)) {
+            if (!readers.containsKey(view.id())) {
+                collectReaders(view.id(), readers);
+                readers.put(view.id(), view);
+            }
+        }
+    }
+
+    /** Returns one of {@link #listAllReaders} that an earlier release has stored without what planning it again takes, or null. */
+    @Nullable
+    ViewDefinition findUnplannableReader() {
+        return listAllReaders().stream()
+                .filter(view -> view.creation() == null || view.planningError() != null)
+                .findFirst()
+                .orElse(null);
     }
 }

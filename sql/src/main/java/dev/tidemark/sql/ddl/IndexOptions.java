@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -13,6 +14,7 @@ import dev.tidemark.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The bound clauses of CREATE INDEX. See {@link TableDefinition.Index} for their meaning. */
@@ -33,12 +35,35 @@ record IndexOptions(
                 keys.add(new AggregateCall.Ordering(column, key.descending(), key.nullsFirst()));
             }
         }
-        Expression normalized =
-                Expressions.combineConjuncts(Predicates.normalize(ConstantFolder.foldConstants(predicate)));
+
         return new IndexOptions(
                 otherColumns,
                 keys.stream().anyMatch(key -> key.descending() || key.nullsFirst()) ? List.copyOf(keys) : List.of(),
-                normalized.equals(Expressions.TRUE) ? null : normalized);
+                normalizePredicate(predicate));
+    }
+
+    private static @Nullable Expression normalizePredicate(Expression predicate) {
+        Expression normalized =
+                Expressions.combineConjuncts(Predicates.normalize(ConstantFolder.foldConstants(predicate)));
+        return normalized.equals(Expressions.TRUE) ? null : normalized;
+    }
+
+    /** Returns {@code index} for the column types of {@code table}, for which {@code rebinder} binds a predicate. */
+    static TableDefinition.Index convertIndex(
+            TableDefinition.Index index, TableDefinition table, UnaryOperator<Expression> rebinder) {
+        List<Expression> columns = LinearPlan.createColumns(table.getColumnTypes());
+        return new TableDefinition.Index(
+                index.id(),
+                index.name(),
+                index.columns(),
+                index.otherColumns(),
+                Streams.zip(
+                                index.columns().stream(),
+                                index.keys().stream(),
+                                (position, key) -> new AggregateCall.Ordering(
+                                        columns.get(position), key.descending(), key.nullsFirst()))
+                        .toList(),
+                index.predicate() == null ? null : normalizePredicate(rebinder.apply(index.predicate())));
     }
 
     TableDefinition.Index createIndex(int id, String name, List<Integer> columns) {

@@ -1,16 +1,21 @@
 package dev.tidemark.sql.ddl;
 
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The empty tables that a first DDL step adds for the second one to fill. A statement that is interrupted between them leaves one for the next to reuse. */
 final class PendingTables {
     static final String NEW_TABLE_PREFIX = "$new_";
+
+    private static final String KEY_TABLE_PREFIX = "$keys_";
 
     private PendingTables() {}
 
@@ -43,11 +48,41 @@ final class PendingTables {
                 .collect(Collectors.toSet());
     }
 
+    /** Removes the key tables and the pending replacements of the table {@code tableId}, which is gone. */
     static void removeUnusedKeyTables(CatalogEditor catalog, int tableId) {
-        removeUnused(catalog, table -> table.name().startsWith(TableEditor.KEY_TABLE_PREFIX + tableId + "_"));
+        removeUnused(catalog, table -> table.name().startsWith(KEY_TABLE_PREFIX + tableId + "_"));
+        removeReplacements(catalog, tableId, _ -> true);
     }
 
-    /** Returns a first step's result: {@code catalog} with only the table {@code pending} added. It always commits, so that the second step runs. */
+    static String getReplacementName(int tableId) {
+        return "$rewrite_" + tableId;
+    }
+
+    /** Removes the pending replacements of the table {@code tableId} whose ids satisfy {@code isSelected}. */
+    static void removeReplacements(CatalogEditor catalog, int tableId, IntPredicate isSelected) {
+        for (TableDefinition table : List.copyOf(catalog.getTables().values())) {
+            if (table.name().equals(getReplacementName(tableId)) && isSelected.test(table.id())) {
+                catalog.getTables().remove(table.id());
+                removeUnusedKeyTables(catalog, table.id());
+            }
+        }
+    }
+
+    /** Returns the key table of the unique constraint {@code name} on {@code columns} of {@code table}. */
+    static TableDefinition createKeyTable(int id, TableDefinition table, String name, List<Integer> columns) {
+        return TableDefinition.create(
+                id,
+                KEY_TABLE_PREFIX + table.id() + "_" + name,
+                TableKind.UNIQUE_KEYS,
+                columns.stream()
+                        .map(table.columns()::get)
+                        .map(column -> ColumnDefinition.of(column.name(), column.type()))
+                        .toList(),
+                IntStream.range(0, columns.size()).boxed().toList(),
+                name);
+    }
+
+    /** Returns a first step's result: {@code catalog} with only the table {@code pending} added.  */
     static DdlStep.Result addOnly(Catalog catalog, TableDefinition pending) {
         CatalogEditor editor = new CatalogEditor(catalog);
         int pendingId = findOrAdd(editor, pending).id();

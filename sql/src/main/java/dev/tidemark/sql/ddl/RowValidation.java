@@ -59,10 +59,13 @@ final class RowValidation {
 
     /** {@code catalog} is the one before the change. */
     List<StatementPlan.Write> planWrites(TableDefinition changed, Catalog catalog) {
-        return Stream.concat(
-                        Stream.ofNullable(planWrite(changed)),
-                        foreignKeys.stream()
-                                .map(key -> planParentCheck(key, changed, catalog.getTable(key.parentTableId()))))
+        return Stream.concat(Stream.ofNullable(planWrite(changed)), planParentChecks(changed, catalog).stream())
+                .toList();
+    }
+
+    List<StatementPlan.Write> planParentChecks(TableDefinition changed, Catalog catalog) {
+        return foreignKeys.stream()
+                .map(key -> planParentCheck(key, changed, catalog.getTable(key.parentTableId())))
                 .toList();
     }
 

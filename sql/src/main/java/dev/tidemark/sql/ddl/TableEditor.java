@@ -7,7 +7,6 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -15,7 +14,6 @@ import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
-import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -35,16 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the columns, constraints and indexes of one table, and collects what its existing rows must be checked for. */
 final class TableEditor {
-    static final String KEY_TABLE_PREFIX = "$keys_";
 
-    private static final ColumnDefinition ROW_ID =
-            ColumnDefinition.createHidden("$row_id", SqlType.BYTEA).withNotNull(true);
     private static final int MAX_KEY_COLUMN_COUNT = 32;
     private static final String PRIMARY_KEY_SUFFIX = "pkey";
 
     private final CatalogEditor catalog;
     private final Binder binder;
     private final RowValidation validation;
+    private final TableRewrite rewrite;
     private TableDefinition table;
 
     TableEditor(CatalogEditor catalog, Binder binder, TableDefinition table) {
@@ -52,6 +48,7 @@ final class TableEditor {
         this.binder = binder;
         this.table = table;
         this.validation = new RowValidation(table);
+        this.rewrite = new TableRewrite(table);
     }
 
     /** Adds an empty table with {@code columns}. Its primary key is {@code primaryKey}, or else a hidden row id. */
@@ -69,7 +66,7 @@ final class TableEditor {
                 TableDefinition.create(catalog.allocateId(), name, TableKind.BASE, List.of(), List.of(), ""));
         columns.forEach(column -> editor.appendColumn(editor.defineColumn(column)));
         if (primaryKey == null) {
-            editor.appendColumn(ROW_ID);
+            editor.appendColumn(TableRewrite.ROW_ID);
         }
         List<Integer> keyColumns =
                 primaryKey == null ? List.of(columns.size()) : editor.resolveKey(primaryKey.columnNames());
@@ -83,6 +80,10 @@ final class TableEditor {
 
     TableDefinition getTable() {
         return table;
+    }
+
+    TableRewrite getRewrite() {
+        return rewrite;
     }
 
     RowValidation getValidation() {
@@ -121,7 +122,7 @@ final class TableEditor {
             case Definition.DropConstraint drop -> dropConstraint(drop.name(), drop.ifExists(), drop.cascade());
             case Definition.ValidateConstraint validate -> validateConstraint(validate.name());
             case Definition.DropColumn drop -> dropColumn(drop);
-            case Definition.SetType set -> setType(RelationNames.getColumn(table, set.columnName()), set.type());
+            case Definition.SetType set -> setType(set);
             case Definition.RestartIdentity restart ->
                 restartIdentity(RelationNames.getColumn(table, restart.columnName()), restart.nextValue());
             case Definition.SetReplicaIdentity set ->
@@ -142,21 +143,27 @@ final class TableEditor {
             case Definition.Check check -> addCheck(check);
             case Definition.Reference reference -> addForeignKey(reference);
             case Definition.NotNull notNull -> addNotNull(notNull);
-            case Definition.Key key
-            when key.primary() -> {
-                // The rows stay partitioned by their row id, so a primary key that comes later is UNIQUE with NOT NULL.
-                if (ObjectIds.hasDeclaredPrimaryKey(table)
-                        || table.uniqueConstraints().stream().anyMatch(TableDefinition.UniqueConstraint::primary)) {
-                    throw new SqlException(
-                            SqlState.INVALID_TABLE_DEFINITION,
-                            "multiple primary keys for table \"" + table.name() + "\" are not allowed");
-                }
-                List<Integer> columns = resolveKey(key.columnNames());
-                columns.forEach(position -> setNotNull(position, true));
-                addKey(chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX), columns, true);
-            }
+            case Definition.Key key when key.primary() -> addPrimaryKey(key);
             case Definition.Key key ->
                 addKey(chooseIndexName(key.name(), key.columnNames(), "key"), resolveKey(key.columnNames()), false);
+        }
+    }
+
+    private void addPrimaryKey(Definition.Key key) {
+        if (ObjectIds.hasDeclaredPrimaryKey(table)
+                || table.uniqueConstraints().stream().anyMatch(TableDefinition.UniqueConstraint::primary)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+        }
+        List<Integer> columns = resolveKey(key.columnNames());
+        columns.forEach(position -> setNotNull(position, true));
+        String name = chooseIndexName(key.name(), List.of(), PRIMARY_KEY_SUFFIX);
+        if (TableReplacement.findObstacle(catalog, table) == null) {
+            updateTable(rewrite.replacePrimaryKey(table, columns, checkConstraintName(name)));
+        } else {
+            // The rows stay partitioned by their row id.
+            addKey(name, columns, true);
         }
     }
 
@@ -188,15 +195,7 @@ final class TableEditor {
 
     private ColumnDefinition defineColumn(Definition.ColumnSpecification specification) {
         SqlType type = specification.type();
-        if (type.kind() == TypeKind.UNKNOWN || type.kind() == TypeKind.RECORD || type.kind() == TypeKind.VOID) {
-            throw new SqlException(
-                    SqlState.INVALID_TABLE_DEFINITION,
-                    "column \"" + specification.name() + "\" has pseudo-type " + type);
-        }
-        if (type.kind() == TypeKind.REGCLASS) {
-            // Its values would keep the names that their relations had when they were stored.
-            throw SqlException.createUnsupported("a column of type regclass");
-        }
+        ColumnChanges.checkStorable(specification.name(), type);
         ColumnDefinition column =
                 ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
         if (specification.identity() instanceof Definition.Identity identity) {
@@ -207,7 +206,7 @@ final class TableEditor {
                 : column.withDefault(binder.bindDefault(specification.defaultValue(), column));
     }
 
-    /** Existing rows are not rewritten: they read the default's value at this moment. */
+    /** Unless each row needs a value of its own, existing rows are not rewritten: they read the default's value at this moment. */
     private void addColumn(Definition.AddColumn add, StatementContext context) {
         if (RelationNames.findColumn(table, add.column().name()) >= 0) {
             catalog.reportConflict(
@@ -220,12 +219,12 @@ final class TableEditor {
                 .checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
         ColumnDefinition column = defineColumn(add.column());
         Expression defaultValue = column.defaultValue();
-        if (column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue))) {
-            throw SqlException.createUnsupported("ADD COLUMN with an identity or a volatile default");
-        }
-        Object missingValue = defaultValue == null
+        boolean isComputed =
+                column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue));
+        Object missingValue = defaultValue == null || isComputed
                 ? null
                 : ExpressionCompiler.compile(defaultValue).evaluate(Row.EMPTY, context);
+        rewrite.addColumn(table.columns().size(), column, isComputed);
         appendColumn(column.withMissingValue(missingValue));
         if (column.notNull() && missingValue == null) {
             requireNotNull(table.columns().size() - 1);
@@ -241,7 +240,7 @@ final class TableEditor {
         }
         int position = RelationNames.getColumn(table, drop.name());
         if (table.primaryKey().contains(position)) {
-            throw SqlException.createUnsupported("dropping a column of the primary key by which a table is stored");
+            dropConstraint(table.primaryKeyName(), false, drop.cascade());
         }
         if (table.columns().stream().filter(column -> !column.hidden()).count() == 1) {
             throw SqlException.createUnsupported("dropping the last column of a table");
@@ -263,9 +262,14 @@ final class TableEditor {
                         .withMissingValue(column.missingValue()));
     }
 
-    private void setType(int position, SqlType type) {
+    private void setType(Definition.SetType set) {
+        int position = RelationNames.getColumn(table, set.columnName());
         getDependentViews().checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
-        replaceColumn(position, _ -> ColumnChanges.widenType(table, position, type));
+        if (ColumnChanges.keepsStoredValues(table, position, set)) {
+            replaceColumn(position, column -> ColumnChanges.widenType(column, set.type()));
+        } else {
+            updateTable(rewrite.convertColumn(table, position, set, binder));
+        }
     }
 
     private DependentViews getDependentViews() {
@@ -287,7 +291,7 @@ final class TableEditor {
     private void appendColumn(ColumnDefinition column) {
         if (!column.hidden()
                 && table.columns().stream()
-                                .filter(other -> !other.equals(ROW_ID))
+                                .filter(other -> !other.equals(TableRewrite.ROW_ID))
                                 .count()
                         >= Limits.MAX_COLUMN_COUNT) {
             throw new SqlException(
@@ -488,7 +492,9 @@ final class TableEditor {
         } else if (findNotNullColumn(name) >= 0) {
             setNotNull(findNotNullColumn(name), false);
         } else if (isPrimaryKeyName(name)) {
-            throw SqlException.createUnsupported("dropping the primary key by which a table is stored");
+            getDependentViews().dropUsersOfPrimaryKey(binder, name, cascade);
+            appendColumn(TableRewrite.ROW_ID);
+            updateTable(rewrite.replacePrimaryKey(table, List.of(table.columns().size() - 1), ""));
         } else if (table.checks().stream().anyMatch(check -> check.name().equals(name))) {
             updateTable(table.withChecks(table.checks().stream()
                     .filter(check -> !check.name().equals(name))
@@ -496,11 +502,7 @@ final class TableEditor {
         } else {
             if (table.uniqueConstraints().stream()
                     .anyMatch(key -> key.primary() && key.name().equals(name))) {
-                List<ViewDefinition> dependents = catalog.findDependents(table.id()).stream()
-                        .filter(view -> view.schemaReferences() != null
-                                && view.schemaReferences().usesPrimaryKey(table.id()))
-                        .toList();
-                new ObjectDropper(catalog, binder).dropDependents(dependents, "constraint " + name, cascade);
+                getDependentViews().dropUsersOfPrimaryKey(binder, name, cascade);
             }
             dropIndex(name);
         }
@@ -517,20 +519,8 @@ final class TableEditor {
 
     /** Uses the pending key table for these columns if an earlier step has added one. */
     private void addUniqueConstraint(String name, List<Integer> columns, boolean primary, boolean indexOnly) {
-        String keyTableName = KEY_TABLE_PREFIX + table.id() + "_" + (indexOnly ? name : checkConstraintName(name));
-        List<ColumnDefinition> keyColumns = columns.stream()
-                .map(table.columns()::get)
-                .map(column -> ColumnDefinition.of(column.name(), column.type()))
-                .toList();
         TableDefinition keyTable = PendingTables.findOrAdd(
-                catalog,
-                TableDefinition.create(
-                        0,
-                        keyTableName,
-                        TableKind.UNIQUE_KEYS,
-                        keyColumns,
-                        IntStream.range(0, columns.size()).boxed().toList(),
-                        name));
+                catalog, PendingTables.createKeyTable(0, table, indexOnly ? name : checkConstraintName(name), columns));
         TableDefinition.UniqueConstraint constraint =
                 new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary, indexOnly);
         updateTable(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));

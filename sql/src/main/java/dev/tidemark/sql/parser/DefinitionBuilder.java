@@ -313,7 +313,11 @@ final class DefinitionBuilder {
             case SqlParser.DropColumnContext drop ->
                 new Definition.DropColumn(
                         Tokens.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
-            case SqlParser.SetTypeContext set -> buildSetType(set);
+            case SqlParser.SetTypeContext set ->
+                new Definition.SetType(
+                        Tokens.getName(set.identifier()),
+                        TypeBuilder.buildType(set.typeName()),
+                        removeCollation(expressions.buildOptional(set.expression())));
             case SqlParser.RestartIdentityContext restart ->
                 new Definition.RestartIdentity(
                         Tokens.getName(restart.identifier()),
@@ -334,20 +338,6 @@ final class DefinitionBuilder {
 
     private static @Nullable ExpressionNode removeCollation(@Nullable ExpressionNode node) {
         return node instanceof ExpressionNode.Collate collate ? collate.operand() : node;
-    }
-
-    private Definition.Alteration buildSetType(SqlParser.SetTypeContext context) {
-        String name = Tokens.getName(context.identifier());
-        SqlType type = TypeBuilder.buildType(context.typeName());
-        ExpressionNode value = removeCollation(expressions.buildOptional(context.expression()));
-        ExpressionNode source =
-                value instanceof ExpressionNode.Cast cast && cast.type().equals(type) ? cast.operand() : value;
-        if (source != null
-                && !(source instanceof ExpressionNode.ColumnReference column
-                        && column.name().equals(name))) {
-            throw SqlException.createUnsupported("ALTER COLUMN ... TYPE with a USING expression that changes values");
-        }
-        return new Definition.SetType(name, type);
     }
 
     private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options) {

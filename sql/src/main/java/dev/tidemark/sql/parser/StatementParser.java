@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.parser.SqlParser.RootContext;
 import dev.tidemark.sql.pgcatalog.DriverQueries;
 import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.ParsedStatement;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -74,6 +75,15 @@ public final class StatementParser {
             isNegated = token.getType() == SqlLexer.MINUS || (isNegated && isParenthesized);
         }
         return result.toString();
+    }
+
+    /** Parses a stored expression that has been printed. */
+    public static ExpressionNode parseExpression(String text) {
+        return ((QueryNode.SingleColumn)
+                        ((QueryNode.Select) parseQuery("SELECT " + text).body())
+                                .items()
+                                .getFirst())
+                .expression();
     }
 
     /** Parses the definition of a view. */

@@ -169,7 +169,9 @@ public sealed interface Definition extends StatementNode {
 
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
-    record SetType(String columnName, SqlType type) implements Alteration {}
+    /** {@code value} is the USING clause. */
+    record SetType(
+            String columnName, SqlType type, @Nullable ExpressionNode value) implements Alteration {}
 
     /** A null {@code nextValue} stands for the column's start value. */
     record RestartIdentity(String columnName, @Nullable Long nextValue) implements Alteration {}

@@ -110,7 +110,7 @@ class StatementParserTest {
             CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial
             CREATE INDEX ON t (lower(a))                             | expression
             ALTER TABLE t ALTER a DROP IDENTITY                      | IDENTITY
-            ALTER TABLE t ALTER a TYPE text USING a + 1              | USING
+            ALTER TABLE t ALTER a SET STORAGE plain                  | STORAGE
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
             SELECT interval '1-2' year to month                      | range of fields
             CREATE TABLE t (a interval day)                          | range of fields

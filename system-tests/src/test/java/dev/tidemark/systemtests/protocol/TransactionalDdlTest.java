@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL inside BEGIN beside other sessions, and under request ids. */
 class TransactionalDdlTest extends ProtocolFixture {
@@ -252,5 +253,40 @@ class TransactionalDdlTest extends ProtocolFixture {
                 "DELETE FROM docks WHERE id = 2",
                 "COMMIT");
         assertThat(readDocks()).isEqualTo("{1,10} {3,30}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "BEGIN; %s; SELECT label FROM bays WHERE id = 0; COMMIT"})
+    void rewritesKeepEveryConcurrentWrite(String template) {
+        runAll(
+                client,
+                "CREATE TABLE bays (id int, code int UNIQUE, hits int, label text)",
+                "INSERT INTO bays SELECT n, n, 0, n FROM generate_series(1, 6000) n",
+                "CREATE MATERIALIZED VIEW bay_totals AS SELECT count(*), sum(hits), max(code) FROM bays");
+        AtomicBoolean isDone = new AtomicBoolean();
+        CompletableFuture<Integer> writer = CompletableFuture.supplyAsync(() -> {
+            int count = 0;
+            for (; !isDone.get(); count++) {
+                runAll(
+                        observer,
+                        "UPDATE bays SET hits = hits + 1 WHERE code = " + (count % 6000 + 1),
+                        "INSERT INTO bays VALUES (%1$d, %1$d, 0, '7')".formatted(6001 + count));
+            }
+            return count;
+        });
+        for (String change :
+                List.of("ADD PRIMARY KEY (id)", "ALTER label TYPE int USING label::int", "ADD ordinal serial")) {
+            runAll(client, template.formatted("ALTER TABLE bays " + change));
+        }
+        isDone.set(true);
+
+        int count = writer.join();
+        String expected = "%d %d %1$d".formatted(6000 + count, count);
+        assertThat(client.queryRow("SELECT concat_ws(' ', count, sum, max) FROM bay_totals"))
+                .isEqualTo(expected);
+        assertThat(client.queryRow("SELECT concat_ws(' ', count(DISTINCT ordinal), sum(hits), max(id)) FROM bays"))
+                .isEqualTo(expected);
+        assertThat(client.runQuery("INSERT INTO bays (id, code) VALUES (0, %d)".formatted(6000 + count)))
+                .isEqualTo("E(23505) Z(I)");
     }
 }

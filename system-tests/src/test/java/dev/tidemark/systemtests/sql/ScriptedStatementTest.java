@@ -34,6 +34,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "writes-in-with.sql, true",
         "analytics.sql, false",
         "analytics.sql, true",
+        "rewrites.sql, false",
         "windows.sql, false",
         "padding.sql, false",
         "padding.sql, true",

@@ -5,7 +5,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
-import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -14,6 +13,7 @@ import dev.tidemark.sql.ddl.PlanTerms;
 import dev.tidemark.sql.ddl.PlanTerms.StoredColumn;
 import dev.tidemark.sql.ddl.StoredLiterals;
 import dev.tidemark.sql.ddl.ViewEditor;
+import dev.tidemark.sql.ddl.ViewRebinder;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
@@ -426,7 +426,7 @@ final class ViewReplanner {
         BindContext context = new BindContext(names.createCatalog(proposal), systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
                 context,
-                selectColumns(stored, new Binder(context).bindQuery(query)),
+                ViewRebinder.selectColumns(stored, new Binder(context).bindQuery(query)),
                 stored.id(),
                 stored.name(),
                 stored.materialized(),
@@ -522,28 +522,6 @@ final class ViewReplanner {
 
     private static boolean readsTime(Expression expression) {
         return Expressions.containsNode(expression, Intrinsics.NOW::equals);
-    }
-
-    /** A {@code *} over a system relation may stand for more columns in this release. */
-    static BoundQuery selectColumns(ViewDefinition stored, BoundQuery bound) {
-        List<String> names = stored.columnNames();
-        if (bound.names().size() == names.size()) {
-            return new BoundQuery(bound.relation(), names, bound.outputs(), bound.order(), bound.origins());
-        }
-        if (!bound.names().containsAll(names)
-                || Set.copyOf(bound.names()).size() < bound.names().size()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "its query has %d columns instead of %d"
-                            .formatted(bound.names().size(), names.size()));
-        }
-        List<Integer> positions = names.stream().map(bound.names()::indexOf).toList();
-        return new BoundQuery(
-                bound.relation(),
-                names,
-                positions.stream().map(bound.outputs()::get).toList(),
-                bound.order(),
-                positions.stream().map(bound.origins()::get).toList());
     }
 
     /** A column that only the stored plan reads was renamed, and its name now means something else. */

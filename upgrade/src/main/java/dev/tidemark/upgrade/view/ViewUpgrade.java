@@ -6,6 +6,7 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ViewCreation;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.ViewRebinder;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
@@ -81,7 +82,8 @@ public final class ViewUpgrade {
                 changedViewIds.add(outdated.id());
                 return restoreIndexes(
                         outdated,
-                        ViewRebinder.rebindView(outdated, creation, buildCatalog(), systemCatalog, () -> nextId++));
+                        ViewRebinder.rebindView(
+                                outdated, outdated.id(), creation, buildCatalog(), systemCatalog, () -> nextId++));
             }
             ViewDefinition stored = outdated.withQueryText(StatementParser.castNegatedLiterals(outdated.queryText()));
             boolean readsChangedView = !Collections.disjoint(stored.dependencyIds(), changedViewIds);

@@ -1,30 +1,33 @@
-package dev.tidemark.upgrade.view;
+package dev.tidemark.sql.ddl;
 
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewCreation;
 import dev.tidemark.sql.catalog.ViewDefinition;
-import dev.tidemark.sql.ddl.StoredLiterals;
-import dev.tidemark.sql.ddl.ViewEditor;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.view.MaterializedViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
-/** Plans the text of a view again, as its {@link ViewCreation} says that it was meant. Unlike {@link ViewReplanner}, it infers nothing. */
-final class ViewRebinder {
+/** Plans the text of a view again, as its {@link ViewCreation} says that it was meant. It infers nothing. */
+public final class ViewRebinder {
     private ViewRebinder() {}
 
     /** {@code catalog} has the new forms of the views that {@code stored} reads, and {@code ids} supplies those of the new storage. */
-    static ViewDefinition rebindView(
+    public static ViewDefinition rebindView(
             ViewDefinition stored,
+            int id,
             ViewCreation creation,
             Catalog catalog,
             SystemCatalog systemCatalog,
@@ -32,9 +35,8 @@ final class ViewRebinder {
         BindContext context = new BindContext(restoreNames(catalog, creation), systemCatalog, List.of());
         ViewDefinition bound = ViewEditor.planDefinition(
                 context,
-                ViewReplanner.selectColumns(
-                        stored, new Binder(context).bindQuery(StatementParser.parseQuery(stored.queryText()))),
-                stored.id(),
+                selectColumns(stored, new Binder(context).bindQuery(StatementParser.parseQuery(stored.queryText()))),
+                id,
                 stored.name(),
                 stored.materialized(),
                 stored.queryText(),
@@ -71,5 +73,27 @@ final class ViewRebinder {
             }
         }
         return table.withColumns(columns);
+    }
+
+    /** A {@code *} over a system relation may stand for more columns in this release. */
+    public static BoundQuery selectColumns(ViewDefinition stored, BoundQuery bound) {
+        List<String> names = stored.columnNames();
+        if (bound.names().size() == names.size()) {
+            return new BoundQuery(bound.relation(), names, bound.outputs(), bound.order(), bound.origins());
+        }
+        if (!bound.names().containsAll(names)
+                || Set.copyOf(bound.names()).size() < bound.names().size()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "its query has %d columns instead of %d"
+                            .formatted(bound.names().size(), names.size()));
+        }
+        List<Integer> positions = names.stream().map(bound.names()::indexOf).toList();
+        return new BoundQuery(
+                bound.relation(),
+                names,
+                positions.stream().map(bound.outputs()::get).toList(),
+                bound.order(),
+                positions.stream().map(bound.origins()::get).toList());
     }
 }
