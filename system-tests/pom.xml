@@ -51,6 +51,18 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.flywaydb</groupId>
+      <artifactId>flyway-database-postgresql</artifactId>
+      <version>13.13.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.liquibase</groupId>
+      <artifactId>liquibase-core</artifactId>
+      <version>4.33.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.jooq</groupId>
       <artifactId>jooq-codegen</artifactId>
       <version>3.21.10</version>
@@ -106,6 +118,7 @@
           <environmentVariables>
             <!-- The nodes of test clusters validate every rewrite of a plan. -->
             <TIDEMARK_JAVA_OPTIONS>-ea:dev.tidemark...</TIDEMARK_JAVA_OPTIONS>
+            <REDGATE_DISABLE_TELEMETRY>true</REDGATE_DISABLE_TELEMETRY>
           </environmentVariables>
         </configuration>
       </plugin>

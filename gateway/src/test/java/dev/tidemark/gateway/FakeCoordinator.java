@@ -27,6 +27,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
+import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -148,6 +149,11 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         catalog = newCatalog;
         cachedCatalog = newCatalog;
         return new CommitReport(List.of(), List.of(clock.get()), null, 0, STATISTICS);
+    }
+
+    @Override
+    public SequenceClient getSequences() {
+        throw new UnsupportedOperationException("the fake coordinator has no sequences");
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.RetryPolicy;
+import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.gateway.read.ReadCaches;
@@ -164,6 +165,11 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     @Override
     public AdvisoryLockClient getAdvisoryLocks() {
         return advisoryLocks;
+    }
+
+    @Override
+    public SequenceClient getSequences() {
+        return cluster.sequences();
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
+import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.outcome.OutcomeStore;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.gateway.statement.CatalogChange;
@@ -76,6 +77,8 @@ public interface Coordinator {
     OutcomeStore getOutcomes();
 
     AdvisoryLockClient getAdvisoryLocks();
+
+    SequenceClient getSequences();
 
     /** Forgets the outcomes of permanent ids from before {@code timestamp}, and returns up to when it has. The ids stay unusable. */
     long purgeOutcomes(long timestamp, Cancellation cancellation);

@@ -88,11 +88,16 @@ final class AccessControl {
 
     /** A locking read can delay other transactions, so it needs what a write needs. */
     void checkLockingRead(boolean readOnlyTransaction) {
-        if (getRole() == Role.READ_ONLY) {
-            checkLockingRole(services.coordinator().refreshCatalog(activity.getCancellation()));
+        checkWritingQuery("SELECT FOR UPDATE", readOnlyTransaction);
+    }
+
+    /** Throws unless the session may write, which the part {@code commandName} of a query needs. */
+    void checkWritingQuery(String commandName, boolean readOnlyTransaction) {
+        if (getRole() == Role.READ_ONLY && refreshRole() == Role.READ_ONLY) {
+            throw createDenial(commandName, Role.READ_WRITE);
         }
         if (readOnlyTransaction) {
-            throw createReadOnlyRefusal("SELECT FOR UPDATE");
+            throw createReadOnlyRefusal(commandName);
         }
     }
 
@@ -160,7 +165,8 @@ final class AccessControl {
 
     private static Role getRequiredRole(CompiledStatement statement) {
         return switch (statement.getKind()) {
-            case QUERY, SUBSCRIBE, SESSION -> Role.READ_ONLY;
+            case QUERY -> SessionFunctionCalls.changesCatalog(statement) ? Role.READ_WRITE : Role.READ_ONLY;
+            case SUBSCRIBE, SESSION -> Role.READ_ONLY;
             case BLIND_WRITE, READ_DEPENDENT_WRITE ->
                 statement.parsed().node() instanceof DataStatement.SetConstraints ? Role.READ_ONLY : Role.READ_WRITE;
             case DDL ->

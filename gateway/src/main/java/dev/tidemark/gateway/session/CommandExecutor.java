@@ -1,12 +1,15 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.feed.SnapshotNames;
+import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.syntax.SessionCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the statements that concern only the session: transaction control, settings and prepared statements. */
 final class CommandExecutor {
     private final TransactionMachine machine;
+    private final SessionResources resources;
     private final SessionSettings settings;
     private final StatementStore store;
     private final StatementPreparer preparer;
@@ -21,12 +25,13 @@ final class CommandExecutor {
 
     CommandExecutor(
             TransactionMachine machine,
-            SessionSettings settings,
+            SessionResources resources,
             StatementStore store,
             StatementPreparer preparer,
             ResultWriter results) {
         this.machine = machine;
-        this.settings = settings;
+        this.resources = resources;
+        this.settings = resources.settings();
         this.store = store;
         this.preparer = preparer;
         this.results = results;
@@ -78,6 +83,12 @@ final class CommandExecutor {
                         prepare.name(), preparer.prepareStatement(prepare.statement(), prepare.parameterTypes()));
             case SessionCommand.Deallocate deallocate -> deallocateStatement(deallocate.name());
             case SessionCommand.CheckRelations check -> preparer.checkRelations(check);
+            case SessionCommand.SetOwner set -> {
+                preparer.checkRelations(set.check());
+                resources.sendNotice(
+                        MessageWriter.Severity.NOTICE,
+                        SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "relations have no owner, skipping"));
+            }
             case SessionCommand.Close close -> closePortal(close.name());
             case SessionCommand.Discard(boolean all) when all -> discardAll();
             case SessionCommand.Discard _, SessionCommand.NoOperation _ -> {}

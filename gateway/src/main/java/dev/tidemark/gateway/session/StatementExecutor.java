@@ -26,6 +26,7 @@ import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
 import dev.tidemark.sql.ddl.DdlPlan;
+import dev.tidemark.sql.ddl.SequenceValue;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +88,7 @@ final class StatementExecutor {
         this.seeds = new StatementSeeds(services.registry().getRandom());
         this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
-        this.commands = new CommandExecutor(machine, settings, store, preparer, results);
+        this.commands = new CommandExecutor(machine, resources, store, preparer, results);
     }
 
     /** Runs or resumes {@code portal}. {@code maxRowCount} limits the rows that are sent, never those that are written. */
@@ -204,7 +206,13 @@ final class StatementExecutor {
                 submitQuery(portal, null, context, position, (result, _) -> results.sendCopyOut(portal, result, zone));
             case Action.Declare declare -> executeDeclare(portal, declare.held(), context, position);
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
-            case Action.Ddl ddl -> executeDdl(portal, ddl.plan(), context, position);
+            case Action.Ddl ddl ->
+                executeDdl(
+                        portal,
+                        ddl.plan(),
+                        context,
+                        position,
+                        rowCount -> results.sendCompletion(portal, ResultWriter.formatTag(portal, rowCount)));
             case Action.Subscribe subscribe ->
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
@@ -230,14 +238,20 @@ final class StatementExecutor {
         // The query may have been planned again.
         List<Expression> outputs =
                 Objects.requireNonNull(((Action.Query) portal.getPlan().getAction()).sessionOutputs());
-        results.sendRows(
-                portal,
-                new SessionFunctionCalls(resources, machine).evaluateRows(outputs, inputs, context),
-                maxRowCount,
-                getZone());
+        SessionFunctionCalls calls = new SessionFunctionCalls(resources, machine, access);
+        List<Row> rows = calls.evaluateRows(outputs, inputs, context);
+        LongConsumer sender = _ -> results.sendRows(portal, rows, maxRowCount, getZone());
+        if (SessionFunctionCalls.changesCatalog(portal.getPlan())) {
+            executeDdl(portal, SequenceValue.planChanges(calls.getSequenceValues()), context, position, sender);
+        } else {
+            sender.accept(rows.size());
+        }
     }
 
     private static StatementRole classifyStatement(CompiledStatement statement) {
+        if (SessionFunctionCalls.changesCatalog(statement)) {
+            return StatementRole.WRITE;
+        }
         if (statement.localQuery() != null) {
             return statement.settingChanges().isEmpty() ? StatementRole.COMMAND : StatementRole.ASSIGNMENT;
         }
@@ -465,7 +479,9 @@ final class StatementExecutor {
         }
     }
 
-    private void executeDdl(Portal portal, DdlPlan ddl, StatementContext context, Position position) {
+    /** {@code sender} receives the row count. */
+    private void executeDdl(
+            Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
         Statement.Digest digest =
                 StatementDigests.createDigest(resources.activity().getLogin(), portal, null);
         Consumer<Catalog> accessCheck = catalog -> access.checkRole(portal.getPlan(), catalog);
@@ -475,7 +491,7 @@ final class StatementExecutor {
         if (machine.isDdlStandalone(() -> position == Position.LAST_IN_QUERY
                 || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)))) {
             machine.runDdl(executor::runSteps);
-            results.sendCompletion(portal, ResultWriter.formatTag(portal, executor.getRowCount()));
+            sender.accept(executor.getRowCount());
             return;
         }
         boolean derivesRows =
@@ -485,7 +501,7 @@ final class StatementExecutor {
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
                 (result, _) -> {
                     result.rows().close();
-                    results.sendCompletion(portal, ResultWriter.formatTag(portal, result.rowCount()));
+                    sender.accept(result.rowCount());
                 });
     }
 

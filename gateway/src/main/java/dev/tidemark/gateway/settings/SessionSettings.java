@@ -77,6 +77,12 @@ public final class SessionSettings {
             return;
         }
         Setting.getParser(key);
+        if (key.equals(Setting.ROLE.getKey())
+                && value != null
+                && !value.equals("none")
+                && !value.equals(getValue(Setting.SESSION_AUTHORIZATION.getKey()))) {
+            throw SqlException.createUnsupported("SET ROLE to another user");
+        }
         Setting.checkSessionScope(key);
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
         SettingValues changed = current.withValue(key, canonical);

@@ -67,7 +67,16 @@ public enum Setting {
             "synchronous_commit",
             "on",
             SettingParsers.createFixedList("on", "on", "off", "local", "remote_write", "remote_apply")),
-    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", null),
+    /** {@link SessionSettings} accepts only the session's own user. */
+    ROLE("role", "none", UnaryOperator.identity()),
+
+    // A dump sets these. No value has anything to affect, or only the default is accepted.
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", SettingParsers.createChoice("heap")),
+    DEFAULT_TABLESPACE("default_tablespace", "", SettingParsers.createChoice("")),
+    TRANSACTION_TIMEOUT("transaction_timeout", "0", SettingParsers.createChoice("0")),
+    CHECK_FUNCTION_BODIES("check_function_bodies", "on", SettingParsers::parseBoolean),
+    XML_OPTION("xmloption", "content", SettingParsers.createChoice("content", "document")),
+    ROW_SECURITY("row_security", "on", SettingParsers::parseBoolean),
     /** asyncpg turns it off around its type introspection. */
     JIT("jit", "off", SettingParsers::parseBoolean),
 
@@ -161,10 +170,10 @@ public enum Setting {
 
     /** Returns the canonical form of a value that may be stored as a default of a connection, a user or the cluster. */
     static String parseDefault(String key, String value) {
-        if (key.equals(REQUEST_ID.key) || key.equals(TRANSACTION_READ_ONLY.key)) {
+        if (key.equals(REQUEST_ID.key) || key.equals(TRANSACTION_READ_ONLY.key) || key.equals(ROLE.key)) {
             throw new SqlException(
                     SqlState.CANT_CHANGE_RUNTIME_PARAM,
-                    "parameter \"" + key + "\" applies to one transaction and cannot have a default");
+                    "parameter \"" + key + "\" applies to one transaction or session and cannot have a default");
         }
         return parseValue(key, value);
     }

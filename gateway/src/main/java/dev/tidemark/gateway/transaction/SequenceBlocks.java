@@ -7,6 +7,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -104,6 +105,11 @@ final class SequenceBlocks {
 
     /** Returns 0 for an ordered sequence. */
     private long findCacheSize(int sequenceId, Catalog catalog) {
+        for (SequenceDefinition sequence : catalog.sequences().values()) {
+            if (sequence.counter().id() == sequenceId) {
+                return sequence.cacheSize();
+            }
+        }
         for (LiveStatement statement : liveTransaction.getStatements()) {
             if (statement.getTargetTable() instanceof TableDefinition target
                     && catalog.tables().get(target.id()) instanceof TableDefinition table) {

@@ -79,7 +79,8 @@ final class PipelineSimulation {
                 catalog.settings(),
                 catalog.retiredNames(),
                 catalog.clusterVersion(),
-                catalog.publications());
+                catalog.publications(),
+                catalog.sequences());
         cluster.call(
                         SequencerProtocol.SUBMIT,
                         new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),

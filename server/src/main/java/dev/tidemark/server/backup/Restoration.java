@@ -116,6 +116,7 @@ final class Restoration {
     private Catalog createRestoredCatalog(Catalog saved, Catalog current) {
         return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
                 .withPublications(saved.getPublications())
+                .withSequences(saved.sequences())
                 .withNextVersion()
                 .withUsersAndSettings(
                         RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),

@@ -45,6 +45,7 @@ UNION: 'union'; UNIQUE: 'unique'; UNKNOWN: 'unknown'; UNLISTEN: 'unlisten'; UNLO
 UPDATE: 'update'; USER: 'user'; USING: 'using'; VACUUM: 'vacuum'; VALUE: 'value'; VALUES: 'values';
 VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN: 'when'; WHERE: 'where';
 WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
+OWNED: 'owned'; OWNER: 'owner'; SEQUENCE: 'sequence';
 ACTION: 'action'; INITIALLY: 'initially'; MATCH: 'match'; SIMPLE: 'simple'; VALID: 'valid'; VALIDATE: 'validate';
 CURRENT: 'current'; FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; MATCHED: 'matched'; MERGE: 'merge';
 PRECEDING: 'preceding'; RANGE: 'range'; SETS: 'sets'; SOURCE: 'source'; TARGET: 'target'; UNBOUNDED: 'unbounded'; WITHIN: 'within';

@@ -56,8 +56,11 @@ definition
         (USING method=identifier)? '(' indexItem (',' indexItem)* ')'
         (INCLUDE nameList)? withOptions? where?                                       # createIndex
     | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? withOptions?
-        AS query (WITH DATA)?                                                         # createView
-    | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW) ifExists?
+        AS query (WITH NO? DATA)?                                                     # createView
+    | CREATE SEQUENCE ifNotExists? qualifiedName sequenceOption*                      # createSequence
+    | ALTER SEQUENCE ifExists? qualifiedName sequenceOption+                          # alterSequence
+    | ALTER (SEQUENCE | INDEX) ifExists? qualifiedName RENAME TO identifier           # renameRelation
+    | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW | SEQUENCE) ifExists?
         qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?                      # drop
     | ALTER TABLE ifExists? ONLY? qualifiedName alteration (',' alteration)*          # alterTable
     | CREATE (USER | ROLE) identifier WITH? userOption*                               # createUser
@@ -86,10 +89,18 @@ columnConstraint
         | UNIQUE
         | reference
         | CHECK '(' expression ')'
-        | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')?
+        | identity
         )
     ;
-sequenceOption: (START WITH? | INCREMENT BY? | CACHE) signedInteger | NO (MINVALUE | MAXVALUE | CYCLE);
+identity: GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')?;
+sequenceOption
+    : (START WITH? | INCREMENT BY? | CACHE | MINVALUE | MAXVALUE) signedInteger
+    | RESTART (WITH? signedInteger)?
+    | NO (MINVALUE | MAXVALUE | CYCLE)
+    | CYCLE
+    | AS typeName
+    | (OWNED BY | SEQUENCE IDENTIFIER) qualifiedName
+    ;
 signedInteger: '-'? INTEGER;
 tableConstraint
     : (CONSTRAINT name=identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')' | NOT NULL column=identifier
@@ -107,9 +118,12 @@ alteration
     | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (USING expression)?          # setType
     | ALTER COLUMN? identifier RESTART (WITH? signedInteger)?                         # restartIdentity
     | ALTER COLUMN? identifier SET CACHE signedInteger                                # setCache
+    | ALTER COLUMN? identifier ADD identity                                           # addIdentity
+    | ALTER COLUMN? identifier DROP IDENTITY ifExists?                                # dropIdentity
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT)                # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL                                  # setNotNull
     | REPLICA IDENTITY (DEFAULT | FULL | NOTHING | USING INDEX identifier)            # setReplicaIdentity
+    | RENAME CONSTRAINT oldName=identifier TO newName=identifier                      # renameConstraint
     | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename
     ;
 userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | LOGIN
@@ -126,7 +140,10 @@ sessionCommand
     | SET TRANSACTION SNAPSHOT STRING                                                 # setSnapshot
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
     | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
-    | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW) qualifiedName IS (STRING | NULL)  # comment
+    | SET (SESSION | local=LOCAL)? ROLE (identifier | STRING)                         # setRole
+    | ALTER (TABLE | SEQUENCE | MATERIALIZED? VIEW) qualifiedName
+        OWNER TO (identifier | CURRENT_USER | SESSION_USER | CURRENT_ROLE)            # setOwner
+    | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW | SEQUENCE) qualifiedName IS (STRING | NULL)  # comment
     | RESET settingName                                                               # reset
     | SHOW settingName                                                                # show
     | PREPARE identifier ('(' typeName (',' typeName)* ')')? AS plannable             # prepare
@@ -276,5 +293,5 @@ unreservedKeyword
     | ACTION | INITIALLY | MATCH | SIMPLE | VALID | VALIDATE
     | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
     | NOREPLICATION | PUBLICATION | REPLICA | REPLICATION | SNAPSHOT | TABLES
-    | CURSOR | DECLARE | FORWARD | HOLD | SCROLL
+    | CURSOR | DECLARE | FORWARD | HOLD | SCROLL | OWNED | OWNER | SEQUENCE
     ;

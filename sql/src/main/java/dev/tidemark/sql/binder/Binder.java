@@ -169,13 +169,17 @@ public final class Binder {
 
     /** Binds the default of {@code column}, for the catalog. Its volatile calls are not seeded yet. */
     public Expression bindDefault(ExpressionNode node, ColumnDefinition column) {
+        int castCount = context.getSchemaTracker().getCastCount();
+        context.getSessionCalls().enable();
         try {
             Expression value = new ExpressionBinder(
                             context, Scope.EMPTY, Clause.createScalarClause("DEFAULT expressions"))
                     .bind(node);
             Expression converted =
                     context.castForColumn(value, column.withType(column.type().withoutModifiers()));
-            checkReadsNoNames("a DEFAULT expression");
+            checkReadsNoNames(
+                    castCount + context.getSessionCalls().acceptStoredCalls(value, context.getCatalog()),
+                    "a DEFAULT expression");
             // A literal takes the type of the column; another value keeps its own until it is assigned.
             boolean keepsType = !value.type().equals(SqlType.UNKNOWN)
                     && Casts.isAllowed(value.type(), column.type(), CastContext.ASSIGNMENT);
@@ -190,11 +194,12 @@ public final class Binder {
 
     /** Binds a CHECK constraint, for the catalog. Its columns are positions in {@code table}. */
     public Expression bindCheck(ExpressionNode node, TableDefinition table) {
+        int castCount = context.getSchemaTracker().getCastCount();
         Expression predicate = createRowBinder(table, "check constraints").bindCondition(node, "CHECK");
         if (Expressions.isVolatile(predicate)) {
             throw SqlException.createUnsupported("a volatile function in a check constraint");
         }
-        checkReadsNoNames("a check constraint");
+        checkReadsNoNames(castCount, "a check constraint");
         return ConstantFolder.foldConstants(predicate);
     }
 
@@ -215,13 +220,14 @@ public final class Binder {
     }
 
     /** A stored expression would not follow later changes of the catalog. */
-    private void checkReadsNoNames(String construct) {
-        if (context.getSchemaTracker().readsNames()) {
+    private void checkReadsNoNames(int maxCastCount, String construct) {
+        if (context.getSchemaTracker().getCastCount() > maxCastCount) {
             throw SqlException.createUnsupported("a cast to regclass in " + construct);
         }
     }
 
     private <T> T bindInScope(DataStatement.Target target, Scope outer, Function<Scope, T> binding) {
-        return new QueryBinder(context).bindWithCommonTables(target.commonTables(), outer, binding);
+        return context.getSessionCalls()
+                .bindWrite(() -> new QueryBinder(context).bindWithCommonTables(target.commonTables(), outer, binding));
     }
 }

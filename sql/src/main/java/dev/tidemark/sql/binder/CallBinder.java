@@ -3,6 +3,7 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -14,6 +15,7 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QualifiedName;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,7 +77,12 @@ final class CallBinder {
                     operands.getFirst().type());
         }
         if (!Functions.isSetReturning(name)) {
-            Expression call = context.getFunctions().resolveFunction(name, arguments);
+            Expression call = context.getFunctions()
+                    .resolveFunction(
+                            name,
+                            name.equals("nextval") || name.equals("setval")
+                                    ? resolveSequenceName(arguments)
+                                    : arguments);
             context.getSessionCalls().noteCall(call);
             return binder.seedVolatileCalls(call);
         }
@@ -86,6 +93,18 @@ final class CallBinder {
         ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
         List<Column> columns = clause.requireDeferred().addSetFunction(call.function(), call.arguments(), call.types());
         return columns.size() == 1 ? columns.getFirst() : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
+    }
+
+    /** As in PostgreSQL, a text converts to the {@code regclass} of a sequence function. */
+    private List<Expression> resolveSequenceName(List<Expression> arguments) {
+        List<Expression> resolved = new ArrayList<>(arguments);
+        if (!resolved.isEmpty() && Functions.canCast(resolved.getFirst().type(), SqlType.TEXT, CastContext.IMPLICIT)) {
+            resolved.set(
+                    0,
+                    context.getFunctions()
+                            .castExpression(resolved.getFirst(), SqlType.of(TypeKind.REGCLASS), CastContext.EXPLICIT));
+        }
+        return resolved;
     }
 
     private @Nullable Expression expandMacro(QualifiedName name, List<Expression> arguments) {

@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.DeferredErrors;
 import dev.tidemark.sql.expression.Expression;
@@ -10,6 +11,7 @@ import dev.tidemark.sql.expression.Expression.Comparison;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.function.SequenceFunctions;
 import dev.tidemark.sql.function.SetFunctions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Decorrelator;
@@ -94,6 +96,11 @@ final class DeferredColumns {
     Column addOrdinal(@Nullable Integer sequenceId) {
         return addOperator(new Relation.Ordinal(
                 Relation.UNIT, sequenceId, context.getPlanning().createColumn(SqlType.INT8)));
+    }
+
+    Expression addSequenceValue(SequenceDefinition sequence) {
+        return SequenceFunctions.createValue(
+                sequence, addOrdinal(sequence.counter().id()));
     }
 
     Column addRowIdentity() {

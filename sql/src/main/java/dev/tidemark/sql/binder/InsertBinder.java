@@ -92,7 +92,8 @@ final class InsertBinder {
         for (int index = 0; index < query.outputs().size(); index++) {
             values.put(
                     positions.get(index),
-                    convertValue(insert, positions.get(index), query.outputs().get(index)));
+                    target.expandSequenceCalls(convertValue(
+                            insert, positions.get(index), query.outputs().get(index))));
         }
         return insert.target().returning().isEmpty()
                 ? query.relation()
@@ -129,7 +130,7 @@ final class InsertBinder {
                         nodes.get(index) instanceof ExpressionNode.Default
                                 ? new Constant(
                                         null, table.columns().get(position).type())
-                                : convertValue(insert, position, bound.next()));
+                                : binder.expandSequenceCalls(convertValue(insert, position, bound.next())));
             }
             mixedIndexes.forEach(index ->
                     row.add(nodes.get(index) instanceof ExpressionNode.Default ? Expressions.TRUE : Expressions.FALSE));

@@ -191,8 +191,8 @@ final class MergeBinder {
             if (!(node instanceof ExpressionNode.Default)) {
                 values.put(
                         positions.get(index),
-                        target.convertInsertedValue(
-                                positions.get(index), binder.bind(node), insert.overridingSystemValue()));
+                        target.expandSequenceCalls(target.convertInsertedValue(
+                                positions.get(index), binder.bind(node), insert.overridingSystemValue())));
             }
         }
         IntStream.range(0, table.columns().size())

@@ -25,7 +25,7 @@ public final class SchemaTracker implements RelationResolver {
     /** The syntax that selects columns without naming them: stars, natural joins and lists of aliases. */
     private final Set<Object> implicitColumnNodes = Sets.newIdentityHashSet();
 
-    private boolean readsNames;
+    private int castCount;
     private boolean looksUpNames;
 
     SchemaTracker(Catalog catalog) {
@@ -34,7 +34,7 @@ public final class SchemaTracker implements RelationResolver {
 
     @Override
     public Catalog getCatalog(boolean isLiteral) {
-        readsNames = true;
+        castCount++;
         looksUpNames |= !isLiteral;
         return catalog;
     }
@@ -48,7 +48,12 @@ public final class SchemaTracker implements RelationResolver {
 
     /** Returns whether the statement has a cast to {@code regclass}. */
     boolean readsNames() {
-        return readsNames;
+        return castCount > 0;
+    }
+
+    /** Returns the number of those casts so far. */
+    int getCastCount() {
+        return castCount;
     }
 
     /** Returns whether the statement has a cast to {@code regclass} of anything but a literal. */

@@ -1,13 +1,18 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.SequenceFunctions;
 import dev.tidemark.sql.function.SessionFunctions;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the calls of {@link SessionFunctions} out of the plan of one statement. */
@@ -18,7 +23,7 @@ public final class SessionCalls {
     /** A query whose rows are the input of {@code outputs}. */
     public record Split(BoundQuery query, @Nullable List<Expression> outputs) {}
 
-    /** Accepts such calls, which {@link #splitQuery} must then take out. */
+    /** Accepts such calls, which {@link #splitQuery} or {@link #expandSequenceCalls} must then take out. */
     public void enable() {
         isEnabled = true;
     }
@@ -63,13 +68,74 @@ public final class SessionCalls {
         return new Split(new BoundQuery(query.relation(), List.of(), inputs, query.order(), List.of()), outputs);
     }
 
+    /** Returns {@code value}, which the statement has bound and writes, with a column of {@code deferred} for each call of {@code nextval}. */
+    Expression expandSequenceCalls(Expression value, Catalog catalog, DeferredColumns deferred) {
+        if (callCount == 0) {
+            return value;
+        }
+        callCount -= countSequenceCalls(value);
+        return expandStoredCalls(value, catalog, deferred);
+    }
+
+    /** As {@link #expandSequenceCalls}, for a default. */
+    static Expression expandStoredCalls(Expression value, Catalog catalog, DeferredColumns deferred) {
+        return Expressions.rewrite(
+                value,
+                node -> SequenceFunctions.findSequence(node) instanceof Row relation
+                        ? deferred.addSequenceValue(Sequences.getSequence(catalog, relation))
+                        : node);
+    }
+
+    /** Accepts the calls of {@code nextval} in the default {@code value}, and returns their number. */
+    int acceptStoredCalls(Expression value, Catalog catalog) {
+        Expressions.visitNodes(value, node -> {
+            if (SequenceFunctions.findSequence(node) instanceof Row relation) {
+                var _ = Sequences.getSequence(catalog, relation);
+            }
+        });
+        int count = countSequenceCalls(value);
+        callCount -= count;
+        checkNoCallRemains();
+        return count;
+    }
+
+    /** Returns the result of {@code binding}, which must expand each of its calls. A write in WITH is bound within another statement. */
+    <T> T bindWrite(Supplier<T> binding) {
+        boolean wasEnabled = isEnabled;
+        int outerCount = callCount;
+        isEnabled = true;
+        callCount = 0;
+        T bound = binding.get();
+        checkNoCallRemains();
+        isEnabled = wasEnabled;
+        callCount = outerCount;
+        return bound;
+    }
+
+    private void checkNoCallRemains() {
+        isEnabled = false;
+        if (callCount != 0) {
+            throw createMisplacedError();
+        }
+    }
+
+    private static int countSequenceCalls(Expression value) {
+        return (SequenceFunctions.findSequence(value) != null ? 1 : 0)
+                + Expressions.getChildren(value).stream()
+                        .mapToInt(SessionCalls::countSequenceCalls)
+                        .sum();
+    }
+
     private static boolean hasCall(List<Expression> expressions) {
         return expressions.stream()
                 .anyMatch(expression -> Expressions.containsNode(expression, SessionFunctions::isCall));
     }
 
     private static SqlException createMisplacedError() {
-        return SqlException.createUnsupported(
-                "an advisory lock function outside the select list of the outermost SELECT");
+        return SqlException.createUnsupported("an advisory lock or sequence function in this position")
+                .getError()
+                .withHint(
+                        "Call it in the select list of the outermost SELECT. With the name of its sequence as a literal, nextval can also compute a default or a written value.")
+                .toException();
     }
 }

@@ -35,6 +35,13 @@ final class ValuesBinder {
         return binder;
     }
 
+    /** See {@link SessionCalls#expandSequenceCalls}. */
+    Expression expandSequenceCalls(Expression value) {
+        return binder.getContext()
+                .getSessionCalls()
+                .expandSequenceCalls(value, binder.getContext().getCatalog(), deferred);
+    }
+
     /** All {@code rows} have the same types. If one has a subquery, the result is a union of single rows. */
     Projection buildRelation(List<List<Expression>> rows) {
         List<Column> columns = planning.createColumnsFor(rows.getFirst());

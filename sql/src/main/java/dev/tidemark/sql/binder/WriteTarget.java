@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
@@ -88,9 +89,15 @@ final class WriteTarget {
     /** Returns the value of the column at {@code position} in a row that does not specify it. */
     Expression createDefault(int position, ExpressionBinder binder) {
         ColumnDefinition column = table.columns().get(position);
-        if (column.sequenceId() != null) {
+        if (column.sequenceId() instanceof Integer sequenceId) {
             return context.castForColumn(
-                    applyNumbering(deferred.addOrdinal(column.sequenceId()), column.getNumbering()), column);
+                    context.getCatalog().sequences().get(sequenceId) instanceof SequenceDefinition sequence
+                            ? deferred.addSequenceValue(
+                                    sequence.name() != null
+                                            ? sequence
+                                            : sequence.withName(table.name() + "_" + column.name() + "_seq"))
+                            : applyNumbering(deferred.addOrdinal(sequenceId), column.getNumbering()),
+                    column);
         }
         if (column.hidden() && table.primaryKey().contains(position)) {
             return Intrinsics.createRowId(deferred.addOrdinal(null));
@@ -98,7 +105,8 @@ final class WriteTarget {
         ColumnDefaults.checkUsable(table, column);
         return column.defaultValue() == null
                 ? new Constant(null, column.type())
-                : binder.seedVolatileCalls(column.defaultValue());
+                : SessionCalls.expandStoredCalls(
+                        binder.seedVolatileCalls(column.defaultValue()), context.getCatalog(), deferred);
     }
 
     private Expression applyNumbering(Expression sequenceValue, ColumnDefinition.Numbering numbering) {
@@ -182,7 +190,12 @@ final class WriteTarget {
             throw new SqlException(
                     SqlState.GENERATED_ALWAYS, "column \"" + column.name() + "\" can only be updated to DEFAULT");
         }
-        return () -> context.castForColumn(value, column);
+        return () -> expandSequenceCalls(context.castForColumn(value, column));
+    }
+
+    /** See {@link SessionCalls#expandSequenceCalls}. */
+    Expression expandSequenceCalls(Expression value) {
+        return context.getSessionCalls().expandSequenceCalls(value, context.getCatalog(), deferred);
     }
 
     /** Returns {@code relation} with a column for each of {@code values}. */

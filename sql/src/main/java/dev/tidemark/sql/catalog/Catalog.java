@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiredNames when each name last lost its meaning, within the history retention. It is derived as the log is applied.
  * @param clusterVersion the number of the {@link ClusterVersion}. A change of the catalog raises it, so every plan and commit has one.
  * @param publications null instead of {@link Publications#NONE}
+ * @param sequences by id, without those that their columns describe. {@link Sequences} knows all.
  */
 public record Catalog(
         long version,
@@ -31,7 +32,8 @@ public record Catalog(
         Map<String, String> settings,
         Map<RetiredNames.Name, Long> retiredNames,
         @Since(ClusterVersion.V0_5) int clusterVersion,
-        @Since(ClusterVersion.V0_5) @Nullable Publications publications) {
+        @Since(ClusterVersion.V0_5) @Nullable Publications publications,
+        @Since(ClusterVersion.V0_5) Map<Integer, SequenceDefinition> sequences) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -51,6 +53,7 @@ public record Catalog(
     public Catalog {
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
         publications = Publications.NONE.equals(publications) ? null : publications;
+        sequences = Objects.requireNonNullElse(sequences, Map.of());
         if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
             tables = new TreeMap<>(tables);
             tables.put(SystemTables.EXPIRING_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES);
@@ -65,21 +68,40 @@ public record Catalog(
             Map<Integer, ViewDefinition> views,
             Map<String, UserDefinition> users,
             Map<String, String> settings) {
-        this(version, nextId, tables, views, users, settings, Map.of(), 0, null);
+        this(version, nextId, tables, views, users, settings, Map.of(), 0, null, Map.of());
     }
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
-        return new Catalog(version, nextId, tables, views, users, settings, names, clusterVersion, publications);
+        return new Catalog(
+                version, nextId, tables, views, users, settings, names, clusterVersion, publications, sequences);
     }
 
     public Catalog withNextVersion() {
         return new Catalog(
-                version + 1, nextId, tables, views, users, settings, retiredNames, clusterVersion, publications);
+                version + 1,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                clusterVersion,
+                publications,
+                sequences);
     }
 
     public Catalog withVersion(long newVersion) {
         return new Catalog(
-                newVersion, nextId, tables, views, users, settings, retiredNames, clusterVersion, publications);
+                newVersion,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                clusterVersion,
+                publications,
+                sequences);
     }
 
     /** Returns this catalog with a version that no other catalog of this process has, so that caches tell their plans apart. */
@@ -93,19 +115,52 @@ public record Catalog(
     }
 
     public Catalog withClusterVersion(int number) {
-        return new Catalog(version, nextId, tables, views, users, settings, retiredNames, number, publications);
+        return new Catalog(
+                version, nextId, tables, views, users, settings, retiredNames, number, publications, sequences);
     }
 
     /** Returns this catalog with other relations, whose ids are below {@code newNextId}. */
     public Catalog withDefinitions(
             int newNextId, Map<Integer, TableDefinition> newTables, Map<Integer, ViewDefinition> newViews) {
         return new Catalog(
-                version, newNextId, newTables, newViews, users, settings, Map.of(), clusterVersion, publications);
+                version,
+                newNextId,
+                newTables,
+                newViews,
+                users,
+                settings,
+                Map.of(),
+                clusterVersion,
+                publications,
+                sequences);
     }
 
     public Catalog withUsersAndSettings(Map<String, UserDefinition> newUsers, Map<String, String> newSettings) {
         return new Catalog(
-                version, nextId, tables, views, newUsers, newSettings, Map.of(), clusterVersion, publications);
+                version,
+                nextId,
+                tables,
+                views,
+                newUsers,
+                newSettings,
+                Map.of(),
+                clusterVersion,
+                publications,
+                sequences);
+    }
+
+    public Catalog withSequences(Map<Integer, SequenceDefinition> newSequences) {
+        return new Catalog(
+                version,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                clusterVersion,
+                publications,
+                newSequences);
     }
 
     public Publications getPublications() {
@@ -114,7 +169,16 @@ public record Catalog(
 
     public Catalog withPublications(Publications newPublications) {
         return new Catalog(
-                version, nextId, tables, views, users, settings, retiredNames, clusterVersion, newPublications);
+                version,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                clusterVersion,
+                newPublications,
+                sequences);
     }
 
     /** Returns whether every node supports what {@code required} has introduced, and always will. */

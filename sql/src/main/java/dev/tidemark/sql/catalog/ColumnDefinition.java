@@ -45,7 +45,7 @@ public record ColumnDefinition(
     }
 
     /**
-     * The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after RESTART WITH.
+     * The sequence's value 1 becomes {@code firstValue}, which differs from {@code start} only after a RESTART WITH of release 0.4.0 or earlier.
      *
      * @param cacheSize how many values a gateway takes in advance, or 0 for {@code CACHE 1}, which orders them between gateways
      */
@@ -58,14 +58,6 @@ public record ColumnDefinition(
 
         public Numbering {
             cacheSize = cacheSize > 1 ? cacheSize : 0;
-        }
-
-        public Numbering withFirstValue(long value) {
-            return new Numbering(start, value, increment, cacheSize);
-        }
-
-        public Numbering withCacheSize(long size) {
-            return new Numbering(start, firstValue, increment, size);
         }
     }
 

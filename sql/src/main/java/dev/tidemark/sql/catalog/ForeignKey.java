@@ -51,6 +51,10 @@ public record ForeignKey(
         return deferral != Deferral.NOT_DEFERRABLE;
     }
 
+    public ForeignKey withName(String newName) {
+        return new ForeignKey(newName, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, validated);
+    }
+
     public ForeignKey withParentTableId(int tableId) {
         return new ForeignKey(name, columns, tableId, parentColumns, onDelete, onUpdate, deferral, validated);
     }

@@ -11,6 +11,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.LinearPlan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -245,6 +246,12 @@ public record TableDefinition(
 
     public TableDefinition withColumns(List<ColumnDefinition> newColumns) {
         return createCopy(builder -> builder.columns = List.copyOf(newColumns));
+    }
+
+    public TableDefinition withColumn(int position, ColumnDefinition column) {
+        List<ColumnDefinition> changed = new ArrayList<>(columns);
+        changed.set(position, column);
+        return withColumns(changed);
     }
 
     public TableDefinition withIndexes(List<Index> newIndexes) {

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Publications;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -30,6 +31,7 @@ final class CatalogEditor {
     private final Catalog original;
     private final Map<Integer, TableDefinition> tables;
     private final Map<Integer, ViewDefinition> views;
+    private final Map<Integer, SequenceDefinition> sequences;
     private final Map<String, UserDefinition> users;
     private final Map<String, String> settings;
     private final List<SqlError> notices = new ArrayList<>();
@@ -43,6 +45,7 @@ final class CatalogEditor {
         this.original = original;
         tables = new TreeMap<>(original.tables());
         views = new TreeMap<>(original.views());
+        sequences = new TreeMap<>(original.sequences());
         users = new TreeMap<>(original.users());
         settings = new TreeMap<>(original.settings());
         publications = original.getPublications();
@@ -64,7 +67,8 @@ final class CatalogEditor {
                 Collections.unmodifiableMap(new TreeMap<>(settings)),
                 Map.of(),
                 original.clusterVersion(),
-                publications);
+                publications,
+                Collections.unmodifiableMap(new TreeMap<>(sequences)));
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
@@ -91,6 +95,10 @@ final class CatalogEditor {
 
     Map<Integer, ViewDefinition> getViews() {
         return views;
+    }
+
+    Map<Integer, SequenceDefinition> getSequences() {
+        return sequences;
     }
 
     Map<String, UserDefinition> getUsers() {
@@ -148,6 +156,11 @@ final class CatalogEditor {
                 return new NamedRelation(Definition.ObjectKind.INDEX, view.id());
             }
         }
+        for (SequenceDefinition sequence : sequences.values()) {
+            if (name.equals(sequence.name())) {
+                return new NamedRelation(Definition.ObjectKind.SEQUENCE, sequence.id());
+            }
+        }
         return null;
     }
 
@@ -157,10 +170,12 @@ final class CatalogEditor {
 
     /** Returns whether a relation may be created as {@code name}. A name in use is an error unless {@code ifNotExists}. */
     boolean checkNewName(QualifiedName name, boolean ifNotExists) {
-        if (tables.size() + views.size() >= Limits.MAX_RELATION_COUNT && findRelation(name.name()) == null) {
+        if (tables.size() + views.size() + sequences.size() >= Limits.MAX_RELATION_COUNT
+                && findRelation(name.name()) == null) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the catalog can have at most " + Limits.MAX_RELATION_COUNT + " tables and views");
+                    "the catalog can have at most " + Limits.MAX_RELATION_COUNT
+                            + " tables and views, including sequences");
         }
         if (!name.canResolveIn(QualifiedName.PUBLIC_SCHEMA)) {
             throw ObjectIds.SCHEMA_NAMES.containsValue(name.schema())

@@ -25,83 +25,53 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The rules for the type and the identity of a column. */
 final class ColumnChanges {
     private static final List<SqlType> INTEGER_TYPES = List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8);
-    private static final List<Long> MAX_INTEGERS =
-            List.of((long) Short.MAX_VALUE, (long) Integer.MAX_VALUE, Long.MAX_VALUE);
     private static final Set<TypeKind> STRING_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR);
 
     private ColumnChanges() {}
 
-    /** Returns {@code column} as an identity column of the new sequence {@code sequenceId}. */
-    static ColumnDefinition setIdentity(ColumnDefinition column, int sequenceId, Definition.Identity identity) {
-        return setIdentity(
-                column,
-                sequenceId,
-                identity.generatedAlways(),
-                identity.serial(),
-                new ColumnDefinition.Numbering(
-                        identity.start(), identity.start(), identity.increment(), identity.cacheSize()));
+    /** Returns the 55000 error for the column at {@code position}, which {@code predicate} completes. */
+    static SqlException createStateError(TableDefinition table, int position, String predicate) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "column \"" + table.columns().get(position).name() + "\" of relation \"" + table.name() + "\" "
+                        + predicate);
     }
 
-    /** Returns {@code column} with the new sequence {@code sequenceId}. A null {@code nextValue} stands for its start value. */
-    static ColumnDefinition restartIdentity(
-            TableDefinition table, ColumnDefinition column, int sequenceId, @Nullable Long nextValue) {
-        ColumnDefinition.Numbering old = requireNumbering(table, column);
-        return setIdentity(
-                column,
-                sequenceId,
-                column.generatedAlways(),
-                column.serial(),
-                old.withFirstValue(Objects.requireNonNullElse(nextValue, old.start())));
+    static void checkMayBecomeIdentity(TableDefinition table, int position) {
+        ColumnDefinition column = table.columns().get(position);
+        if (!column.notNull()) {
+            throw createStateError(table, position, "must be declared NOT NULL before identity can be added");
+        }
+        if (column.sequenceId() != null || column.defaultValue() != null) {
+            throw createStateError(table, position, "already has an identity or a default value");
+        }
     }
 
-    static ColumnDefinition setCache(TableDefinition table, ColumnDefinition column, long cacheSize) {
-        return column.withSequence(
-                column.sequenceId(),
-                column.generatedAlways(),
-                column.serial(),
-                requireNumbering(table, column).withCacheSize(cacheSize));
-    }
-
-    private static ColumnDefinition.Numbering requireNumbering(TableDefinition table, ColumnDefinition column) {
-        if (column.sequenceId() == null) {
+    static void checkNotIdentity(TableDefinition table, int position) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.sequenceId() != null && !column.serial()) {
             throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is not an identity column");
+                    SqlState.SYNTAX_ERROR,
+                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is an identity column");
         }
-        return column.getNumbering();
     }
 
-    private static ColumnDefinition setIdentity(
-            ColumnDefinition column,
-            int sequenceId,
-            boolean generatedAlways,
-            boolean serial,
-            ColumnDefinition.Numbering numbering) {
-        if (!INTEGER_TYPES.contains(column.type())) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+    /** Returns the column at {@code position} without its identity. */
+    static ColumnDefinition dropIdentity(TableDefinition table, int position, boolean ifExists) {
+        ColumnDefinition column = table.columns().get(position);
+        if (column.sequenceId() != null && !column.serial()) {
+            return column.withSequence(null, false, false, null);
         }
-        if (numbering.increment() <= 0) {
-            throw numbering.increment() == 0
-                    ? new SqlException(SqlState.INVALID_PARAMETER_VALUE, "INCREMENT must not be zero")
-                    : SqlException.createUnsupported("a negative INCREMENT");
+        if (!ifExists) {
+            throw createStateError(table, position, "is not an identity column");
         }
-        long maxValue = MAX_INTEGERS.get(INTEGER_TYPES.indexOf(column.type()));
-        if (numbering.firstValue() < 1 || numbering.firstValue() > maxValue) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "the first value of column \"%s\" is %d, but must be between 1 and %d"
-                            .formatted(column.name(), numbering.firstValue(), maxValue));
-        }
-        return column.withSequence(sequenceId, generatedAlways, serial, numbering);
+        return column;
     }
 
     /** Returns whether the values and the constraints of the column at {@code position} are valid under {@code change} as they are stored. */

@@ -98,6 +98,17 @@ public final class DdlPlanner {
                                 .apply(catalog, execution)),
                         Map.of(),
                         false);
+            case Definition.CreateSequence create ->
+                planStep((editor, _) -> new SequenceEditor(editor).createSequence(create));
+            case Definition.AlterSequence alter ->
+                planStep((editor, _) -> new SequenceEditor(editor).alterSequence(alter));
+            case Definition.RenameRelation rename
+            when rename.kind() == Definition.ObjectKind.SEQUENCE ->
+                planStep((editor, _) -> new SequenceEditor(editor).renameSequence(rename));
+            case Definition.RenameRelation rename -> planStep((editor, _) -> Renames.renameIndex(editor, rename));
+            case Definition.Drop drop
+            when drop.kind() == Definition.ObjectKind.SEQUENCE ->
+                planStep((editor, _) -> new SequenceEditor(editor).dropSequences(drop));
             case Definition.Drop drop ->
                 planStep((editor, context) -> new ObjectDropper(editor, new Binder(context)).dropObjects(drop));
             case Definition.CreateTableAs create ->
@@ -227,7 +238,7 @@ public final class DdlPlanner {
         BindContext context = createContext(catalog);
         Binder binder = new Binder(context);
         List<StatementPlan.Write> writes = binder.planTruncate(truncate);
-        writes.forEach(write -> new TableEditor(editor, binder, catalog.getTable(write.tableId())).restartIdentities());
+        writes.forEach(write -> new SequenceEditor(editor).restartSequences(catalog.getTable(write.tableId())));
         return editor.buildResult(writes);
     }
 
@@ -314,8 +325,12 @@ public final class DdlPlanner {
                 new TableEditor(editor, new Binder(createContext(catalog)), RelationNames.getTable(catalog, name));
         change.accept(table);
         if (table.getRewrite().isRequired()) {
-            TableReplacement replacement =
-                    new TableReplacement(catalog, editor, table.getRewrite(), table.getTable(), systemCatalog);
+            TableReplacement replacement = new TableReplacement(
+                    catalog,
+                    editor,
+                    table.getRewrite(),
+                    editor.buildCatalog().getTable(table.getTable().id()),
+                    systemCatalog);
             return isLastStep ? replacement.replaceTable(table.getValidation()) : replacement.addPendingTables();
         }
         TableDefinition.UniqueConstraint unique = table.getValidation().findUniqueConstraint(table.getTable());

@@ -51,6 +51,7 @@ final class ObjectDropper {
         namesById.keySet().forEach(this::removeRelation);
         namesById.forEach((id, name) -> dropDependents(id, drop.kind() + " " + name, drop.cascade()));
         ForeignKeyEditor.reconcileKeys(catalog, drop.cascade());
+        new SequenceEditor(catalog).reconcileSequences(drop.cascade());
     }
 
     private void dropIndex(int ownerId, String name) {

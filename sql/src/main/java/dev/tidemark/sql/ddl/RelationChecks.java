@@ -4,6 +4,8 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SequenceDefinition;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -18,6 +20,10 @@ public final class RelationChecks {
         for (QualifiedName name : command.relations()) {
             CatalogEditor.NamedRelation relation =
                     name.canResolveIn(QualifiedName.PUBLIC_SCHEMA) ? editor.findRelation(name.name()) : null;
+            if (relation == null
+                    && new SequenceEditor(editor).findByName(name) instanceof SequenceDefinition sequence) {
+                relation = new CatalogEditor.NamedRelation(Definition.ObjectKind.SEQUENCE, sequence.id());
+            }
             if (relation == null) {
                 throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
             }
@@ -41,6 +47,7 @@ public final class RelationChecks {
     private static boolean hasColumn(Catalog catalog, int relationId, String name) {
         return catalog.views().get(relationId) instanceof ViewDefinition view
                 ? view.columnNames().contains(name)
-                : RelationNames.findColumn(catalog.getTable(relationId), name) >= 0;
+                : catalog.tables().get(relationId) instanceof TableDefinition table
+                        && RelationNames.findColumn(table, name) >= 0;
     }
 }

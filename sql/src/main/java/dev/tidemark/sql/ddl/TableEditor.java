@@ -20,6 +20,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.function.SessionFunctions;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ExpressionNode;
@@ -28,7 +29,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the columns, constraints and indexes of one table, and collects what its existing rows must be checked for. */
@@ -100,7 +100,9 @@ final class TableEditor {
                 .forEachOrdered(alteration -> applyAlteration(alteration, context));
         ColumnChanges.checkDefaultsStayUsable(original, table);
         nameNotNullConstraints();
-        ForeignKeyEditor.reconcileKeys(catalog, alterations.stream().anyMatch(Definition.Alteration::cascade));
+        boolean cascade = alterations.stream().anyMatch(Definition.Alteration::cascade);
+        ForeignKeyEditor.reconcileKeys(catalog, cascade);
+        new SequenceEditor(catalog).reconcileSequences(cascade);
     }
 
     private static int getPhase(Definition.Alteration alteration) {
@@ -123,18 +125,27 @@ final class TableEditor {
             case Definition.ValidateConstraint validate -> validateConstraint(validate.name());
             case Definition.DropColumn drop -> dropColumn(drop);
             case Definition.SetType set -> setType(set);
-            case Definition.RestartIdentity restart ->
-                restartIdentity(RelationNames.getColumn(table, restart.columnName()), restart.nextValue());
             case Definition.SetReplicaIdentity set ->
                 catalog.setPublications(catalog.getPublications().withFullIdentity(table.id(), set.isFull()));
-            case Definition.SetCache set ->
+            case Definition.AlterIdentity alter ->
+                new SequenceEditor(catalog)
+                        .alterIdentity(table, RelationNames.getColumn(table, alter.columnName()), alter.options());
+            case Definition.AddIdentity add -> {
+                int position = RelationNames.getColumn(table, add.columnName());
+                ColumnChanges.checkMayBecomeIdentity(table, position);
                 replaceColumn(
-                        RelationNames.getColumn(table, set.columnName()),
-                        column -> ColumnChanges.setCache(table, column, set.cacheSize()));
+                        position,
+                        column -> new SequenceEditor(catalog).addIdentity(table, position, column, add.identity()));
+            }
+            case Definition.DropIdentity drop -> {
+                int position = RelationNames.getColumn(table, drop.columnName());
+                replaceColumn(position, _ -> ColumnChanges.dropIdentity(table, position, drop.ifExists()));
+            }
+            case Definition.RenameConstraint rename -> renameConstraint(rename.oldName(), rename.newName());
             case Definition.SetDefault set -> setDefault(set);
             case Definition.SetNotNull set ->
                 setNotNull(RelationNames.getColumn(table, set.columnName()), set.notNull());
-            case Definition.Rename rename -> applyRename(rename);
+            case Definition.Rename rename -> updateTable(Renames.applyRename(catalog, table, rename));
         }
     }
 
@@ -199,7 +210,8 @@ final class TableEditor {
         ColumnDefinition column =
                 ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
         if (specification.identity() instanceof Definition.Identity identity) {
-            return ColumnChanges.setIdentity(column, catalog.allocateId(), identity);
+            return new SequenceEditor(catalog)
+                    .addIdentity(table, table.columns().size(), column, identity);
         }
         return specification.defaultValue() == null
                 ? column
@@ -219,8 +231,10 @@ final class TableEditor {
                 .checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
         ColumnDefinition column = defineColumn(add.column());
         Expression defaultValue = column.defaultValue();
-        boolean isComputed =
-                column.sequenceId() != null || (defaultValue != null && Expressions.isVolatile(defaultValue));
+        boolean isComputed = column.sequenceId() != null
+                || (defaultValue != null
+                        && (Expressions.isVolatile(defaultValue)
+                                || Expressions.containsNode(defaultValue, SessionFunctions::isCall)));
         Object missingValue = defaultValue == null || isComputed
                 ? null
                 : ExpressionCompiler.compile(defaultValue).evaluate(Row.EMPTY, context);
@@ -276,18 +290,6 @@ final class TableEditor {
         return new DependentViews(catalog, table);
     }
 
-    void restartIdentities() {
-        IntStream.range(0, table.columns().size())
-                .filter(position -> table.columns().get(position).sequenceId() != null)
-                .forEach(position -> restartIdentity(position, null));
-    }
-
-    /** The column gets a new sequence, so that no gateway uses a value that it has reserved from the old one. */
-    private void restartIdentity(int position, @Nullable Long nextValue) {
-        replaceColumn(
-                position, column -> ColumnChanges.restartIdentity(table, column, catalog.allocateId(), nextValue));
-    }
-
     private void appendColumn(ColumnDefinition column) {
         if (!column.hidden()
                 && table.columns().stream()
@@ -320,28 +322,18 @@ final class TableEditor {
     }
 
     private void replaceColumn(int position, UnaryOperator<ColumnDefinition> change) {
-        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        columns.set(position, change.apply(columns.get(position)));
-        setColumns(columns);
+        setColumns(table.withColumn(position, change.apply(table.columns().get(position)))
+                .columns());
     }
 
     private void setDefault(Definition.SetDefault set) {
         int position = RelationNames.getColumn(table, set.columnName());
-        checkNotIdentity(position);
+        ColumnChanges.checkNotIdentity(table, position);
         ExpressionNode value = set.value();
         replaceColumn(
                 position,
                 column -> column.withSequence(null, false, false, null)
                         .withDefault(value == null ? null : binder.bindDefault(value, column)));
-    }
-
-    private void checkNotIdentity(int position) {
-        ColumnDefinition column = table.columns().get(position);
-        if (column.sequenceId() != null && !column.serial()) {
-            throw new SqlException(
-                    SqlState.SYNTAX_ERROR,
-                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" is an identity column");
-        }
     }
 
     private void setNotNull(int position, boolean notNull) {
@@ -353,7 +345,7 @@ final class TableEditor {
             requireNotNull(position);
             return;
         }
-        checkNotIdentity(position);
+        ColumnChanges.checkNotIdentity(table, position);
         if (table.primaryKey().contains(position)
                 || table.uniqueConstraints().stream()
                         .anyMatch(constraint ->
@@ -412,22 +404,15 @@ final class TableEditor {
                         .withColumnName(column.name()));
     }
 
-    private void applyRename(Definition.Rename rename) {
-        if (rename.columnName() == null) {
-            catalog.checkNewName(rename.newName(), false);
-            getDependentViews().checkNoViewHas(SchemaReferences::regclassIds, "renaming a table whose name");
-            updateTable(table.withIdentity(rename.newName(), table.kind()));
-            return;
+    private void renameConstraint(String oldName, String newName) {
+        if (!hasConstraint(oldName)) {
+            reportMissingConstraint(oldName, false);
         }
-        int position = RelationNames.getColumn(table, rename.columnName());
-        if (RelationNames.findColumn(table, rename.newName()) >= 0) {
-            throw new SqlException(
-                    SqlState.DUPLICATE_COLUMN,
-                    "column \"" + rename.newName() + "\" of relation \"" + table.name() + "\" already exists");
-        }
-        getDependentViews()
-                .checkNoViewHas(SchemaReferences::wholeRowTableIds, "renaming a column of a table whose whole rows");
-        replaceColumn(position, column -> column.withName(rename.newName()));
+        checkConstraintName(newName);
+        updateTable(
+                isKeyConstraintName(oldName)
+                        ? Renames.renameIndex(catalog, table, oldName, newName)
+                        : Renames.renameConstraint(table, oldName, newName));
     }
 
     private void addCheck(Definition.Check check) {

@@ -7,6 +7,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.Publication;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewCreation;
@@ -76,6 +77,11 @@ record TableReplacement(
         views.forEach(view -> editor.getViews().remove(view.id()));
         editor.putTable(createFinalTable(id));
         editor.getTables().remove(changed.id());
+        editor.getSequences()
+                .replaceAll((_, sequence) -> sequence.owner() instanceof SequenceDefinition.Owner owner
+                                && owner.tableId() == changed.id()
+                        ? sequence.withOwner(new SequenceDefinition.Owner(id, owner.position(), owner.isBuiltIn()))
+                        : sequence);
         editor.setPublications(editor.getPublications()
                 .withFullIdentity(
                         id, editor.getPublications().fullIdentityTableIds().contains(changed.id())));
@@ -158,6 +164,9 @@ record TableReplacement(
             columns.set(
                     position,
                     column.withSequence(++sequenceId, column.generatedAlways(), column.serial(), column.numbering()));
+            if (editor.getSequences().remove(column.sequenceId()) instanceof SequenceDefinition sequence) {
+                editor.getSequences().put(sequenceId, sequence.withId(sequenceId));
+            }
         }
         return changed.withStorage(id, changed.primaryKey(), changed.primaryKeyName())
                 .withColumns(columns)

@@ -17,6 +17,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.function.ExpressionPrinter;
+import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
@@ -131,12 +132,7 @@ final class TableRewrite {
         TableDefinition converted = table.withColumns(columns);
         UnaryOperator<Expression> rebinder =
                 predicate -> Expressions.collectColumns(predicate).get(position)
-                        ? binder.bindCheck(
-                                StatementParser.parseExpression(ExpressionPrinter.printExpression(
-                                        predicate,
-                                        index -> Texts.quoteIdentifier(
-                                                columns.get(index).name()))),
-                                converted)
+                        ? rebindPredicate(predicate, table, converted, binder)
                         : predicate;
         return converted
                 .withChecks(table.checks().stream()
@@ -146,6 +142,31 @@ final class TableRewrite {
                 .withIndexes(table.indexes().stream()
                         .map(index -> IndexOptions.convertIndex(index, converted, rebinder))
                         .toList());
+    }
+
+    /** The catalog has no text of {@code predicate}, so its printed form serves, if that means the same for {@code table}. */
+    private static Expression rebindPredicate(
+            Expression predicate, TableDefinition table, TableDefinition converted, Binder binder) {
+        String text = ExpressionPrinter.printExpression(
+                predicate,
+                position -> Texts.quoteIdentifier(table.columns().get(position).name()));
+        ExpressionNode node;
+        try {
+            node = StatementParser.parseExpression(text);
+            node = Predicates.normalize(binder.bindCheck(node, table)).equals(Predicates.normalize(predicate))
+                    ? node
+                    : null;
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            node = null;
+        }
+        if (node == null) {
+            throw SqlException.createUnsupported("converting a column of the predicate " + text)
+                    .getError()
+                    .withHint("Drop its constraint or index first, and add it afterwards.")
+                    .toException();
+        }
+        return binder.bindCheck(node, converted);
     }
 
     private static ColumnDefinition convertDefault(TableDefinition table, ColumnDefinition column, SqlType type) {
@@ -176,7 +197,10 @@ final class TableRewrite {
         for (int position : RelationNames.getColumns(target, List.of())) {
             ColumnDefinition column = columns.get(position);
             if (addedColumns.get(position) instanceof ColumnDefinition added) {
-                columns.set(position, column.withDefault(added.defaultValue()));
+                columns.set(
+                        position,
+                        (added.sequenceId() == null ? column.withSequence(null, false, false, null) : column)
+                                .withDefault(added.defaultValue()));
             } else {
                 names.add(column.name());
                 values.add(new QueryNode.SingleColumn(
@@ -198,7 +222,7 @@ final class TableRewrite {
         FromNode source = new FromNode.Table(
                 new QualifiedName(null, SOURCE_NAME, 0), new FromNode.Alias(original.name(), List.of()));
         return new Binder(context)
-                .bindInsert(new DataStatement.Insert(
+                .bindWrite(new DataStatement.Insert(
                         DataStatement.Target.of(new QualifiedName(QualifiedName.PUBLIC_SCHEMA, target.name(), 0)),
                         names,
                         true,

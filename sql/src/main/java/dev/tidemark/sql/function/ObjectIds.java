@@ -1,8 +1,7 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.core.Limits;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -95,12 +94,6 @@ public final class ObjectIds {
         return !table.columns().get(table.primaryKey().getFirst()).hidden();
     }
 
-    /** Returns the name by which the catalogs know the sequence of an identity or serial column. */
-    public static String getSequenceName(String tableName, ColumnDefinition column) {
-        String suffix = "_seq";
-        return Texts.truncateUtf8(tableName + "_" + column.name(), Limits.MAX_NAME_BYTES - suffix.length()) + suffix;
-    }
-
     /** Returns the quoted names of the relations by OID. */
     static Map<Long, String> listRelationNames(Catalog catalog) {
         Map<Long, String> names = new TreeMap<>(SYSTEM_RELATION_NAMES);
@@ -108,11 +101,6 @@ public final class ObjectIds {
             if (table.kind() == TableKind.BASE) {
                 names.put((long) table.id(), table.name());
                 table.indexes().forEach(index -> names.put((long) index.id(), index.name()));
-                for (ColumnDefinition column : table.columns()) {
-                    if (column.sequenceId() instanceof Integer sequenceId && !column.hidden()) {
-                        names.put((long) sequenceId, getSequenceName(table.name(), column));
-                    }
-                }
                 if (hasDeclaredPrimaryKey(table)) {
                     names.put(getPrimaryKeyOid(table), table.primaryKeyName());
                 }
@@ -122,6 +110,7 @@ public final class ObjectIds {
             names.put((long) view.id(), view.name());
             view.indexes().forEach(index -> names.put((long) index.id(), index.name()));
         }
+        Sequences.listSequences(catalog).forEach((id, sequence) -> names.put((long) id, sequence.getName()));
         names.replaceAll((_, name) -> Texts.quoteIdentifier(name));
         return names;
     }

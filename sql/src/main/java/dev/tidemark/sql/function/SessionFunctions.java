@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.core.Row;
 import dev.tidemark.sql.expression.Expression;
 import java.util.List;
 import java.util.function.Function;
@@ -14,7 +15,7 @@ public final class SessionFunctions {
     public static final ScopedValue<Handler> HANDLER = ScopedValue.newInstance();
 
     private static final String VOID = "";
-    private static final Pattern NAME = Pattern.compile("pg_(try_)?advisory_\\w+");
+    private static final Pattern NAME = Pattern.compile("pg_(try_)?advisory_|(nextval|setval)\\(");
 
     private SessionFunctions() {}
 
@@ -27,6 +28,12 @@ public final class SessionFunctions {
         boolean releaseLock(LockKey key);
 
         void releaseAllLocks();
+
+        /** {@code relation} is a {@code regclass} value. */
+        long takeNextValue(Row relation);
+
+        /** The next value is {@code value}, or if that {@code isUsed} its successor. */
+        void setValue(Row relation, long value, boolean isUsed);
     }
 
     /** An advisory lock, whose {@code key} consists of two integers if {@code isPair}. */
@@ -34,7 +41,6 @@ public final class SessionFunctions {
 
     public static boolean isCall(Expression node) {
         return node instanceof Expression.Call call
-                && call.function().startsWith("pg_")
                 && NAME.matcher(call.function()).lookingAt();
     }
 

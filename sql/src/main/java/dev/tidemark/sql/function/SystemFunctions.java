@@ -49,6 +49,7 @@ final class SystemFunctions {
 
         registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
         SessionFunctions.defineAll(registry);
+        SequenceFunctions.defineAll(registry);
         registry.defineNullable("format_type(oid,int4):text", arguments -> {
             if (!(arguments.getNullable(0) instanceof Long oid)) {
                 return null;

@@ -32,9 +32,8 @@ import dev.tidemark.sql.parser.SqlParser.UserOptionContext;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.ParsedStatement;
+import dev.tidemark.sql.syntax.SequenceOptions;
 import dev.tidemark.sql.syntax.StatementKind;
-import dev.tidemark.sql.value.ValueFormats;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +74,9 @@ final class DefinitionBuilder {
             case Definition.CreateView create -> create.materialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW";
             case Definition.Drop drop -> "DROP " + drop.kind().toString().toUpperCase(Locale.ROOT);
             case Definition.AlterTable _ -> "ALTER TABLE";
+            case Definition.CreateSequence _ -> "CREATE SEQUENCE";
+            case Definition.AlterSequence _ -> "ALTER SEQUENCE";
+            case Definition.RenameRelation rename -> "ALTER " + rename.kind().name();
             case Definition.TruncateAndRestart _ -> "TRUNCATE TABLE";
             case Definition.CreatePublication _ -> "CREATE PUBLICATION";
             case Definition.AlterPublication _ -> "ALTER PUBLICATION";
@@ -119,6 +121,22 @@ final class DefinitionBuilder {
                         alter.alteration().stream().map(this::buildAlteration).toList());
             case SqlParser.PublicationDefinitionContext definition ->
                 PublicationBuilder.buildStatement(definition.publicationStatement());
+            case SqlParser.CreateSequenceContext create ->
+                new Definition.CreateSequence(
+                        Tokens.getQualifiedName(create.qualifiedName()),
+                        create.ifNotExists() != null,
+                        SequenceBuilder.buildOptions(create.sequenceOption(), false));
+            case SqlParser.AlterSequenceContext alter ->
+                new Definition.AlterSequence(
+                        Tokens.getQualifiedName(alter.qualifiedName()),
+                        alter.ifExists() != null,
+                        SequenceBuilder.buildOptions(alter.sequenceOption(), false));
+            case SqlParser.RenameRelationContext rename ->
+                new Definition.RenameRelation(
+                        getObjectKind(rename),
+                        Tokens.getQualifiedName(rename.qualifiedName()),
+                        rename.ifExists() != null,
+                        Tokens.getName(rename.identifier()));
             case CreateUserContext create ->
                 new Definition.CreateUser(Tokens.getName(create.identifier()), buildUserOptions(create.userOption()));
             case AlterUserContext alter ->
@@ -136,6 +154,9 @@ final class DefinitionBuilder {
     }
 
     static Definition.ObjectKind getObjectKind(ParserRuleContext context) {
+        if (context.getToken(SqlLexer.SEQUENCE, 0) != null) {
+            return Definition.ObjectKind.SEQUENCE;
+        }
         if (context.getToken(SqlLexer.VIEW, 0) != null) {
             return context.getToken(SqlLexer.MATERIALIZED, 0) != null
                     ? Definition.ObjectKind.MATERIALIZED_VIEW
@@ -187,8 +208,8 @@ final class DefinitionBuilder {
             } else if (defaultValue != null || identity != null) {
                 throw new SqlException(
                         SqlState.SYNTAX_ERROR, "multiple default values specified for column \"" + name + "\"");
-            } else if (constraint.IDENTITY() != null) {
-                identity = buildIdentity(constraint);
+            } else if (constraint.identity() != null) {
+                identity = SequenceBuilder.buildIdentity(constraint.identity());
             } else {
                 defaultValue = expressions.buildOperand(constraint.operand());
             }
@@ -204,31 +225,6 @@ final class DefinitionBuilder {
 
         return new Definition.ColumnSpecification(
                 name, type, notNullDeclarations.contains(true), defaultValue, identity);
-    }
-
-    private static Definition.Identity buildIdentity(ColumnConstraintContext context) {
-        long start = 1;
-        long increment = 1;
-        long cacheSize = 1;
-        for (SqlParser.SequenceOptionContext option : context.sequenceOption()) {
-            start = option.START() == null ? start : parseInteger(option.signedInteger());
-            increment = option.INCREMENT() == null ? increment : parseInteger(option.signedInteger());
-            cacheSize = option.CACHE() == null ? cacheSize : parseCacheSize(option.signedInteger());
-        }
-        return new Definition.Identity(context.ALWAYS() != null, false, start, increment, cacheSize);
-    }
-
-    private static long parseCacheSize(SqlParser.SignedIntegerContext context) {
-        long cacheSize = parseInteger(context);
-        if (cacheSize < 1) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE, "CACHE (" + cacheSize + ") must be greater than zero");
-        }
-        return cacheSize;
-    }
-
-    private static long parseInteger(SqlParser.SignedIntegerContext context) {
-        return (Long) ValueFormats.parseText(context.getText(), SqlType.INT8, ZoneOffset.UTC);
     }
 
     private Definition.Constraint buildConstraint(TableConstraintContext context) {
@@ -247,6 +243,9 @@ final class DefinitionBuilder {
 
     private Definition buildCreateView(CreateViewContext create) {
         boolean materialized = create.MATERIALIZED() != null;
+        if (!materialized && create.DATA() != null) {
+            throw Tokens.createSyntaxError("syntax error", create.WITH().getSymbol());
+        }
         Map<String, List<String>> options = Options.buildOptions(
                 create.withOptions() == null ? List.of() : create.withOptions().option());
         boolean resultTable = materialized && Options.removeBoolean(options, "result_table", false);
@@ -319,11 +318,22 @@ final class DefinitionBuilder {
                         TypeBuilder.buildType(set.typeName()),
                         removeCollation(expressions.buildOptional(set.expression())));
             case SqlParser.RestartIdentityContext restart ->
-                new Definition.RestartIdentity(
+                new Definition.AlterIdentity(
                         Tokens.getName(restart.identifier()),
-                        restart.signedInteger() == null ? null : parseInteger(restart.signedInteger()));
+                        SequenceOptions.of(
+                                SequenceOptions.Kind.RESTART, SequenceBuilder.parseNumber(restart.signedInteger())));
             case SqlParser.SetCacheContext set ->
-                new Definition.SetCache(Tokens.getName(set.identifier()), parseCacheSize(set.signedInteger()));
+                new Definition.AlterIdentity(
+                        Tokens.getName(set.identifier()),
+                        SequenceOptions.of(
+                                SequenceOptions.Kind.CACHE, SequenceBuilder.parseNumber(set.signedInteger())));
+            case SqlParser.AddIdentityContext add ->
+                new Definition.AddIdentity(
+                        Tokens.getName(add.identifier()), SequenceBuilder.buildIdentity(add.identity()));
+            case SqlParser.DropIdentityContext drop ->
+                new Definition.DropIdentity(Tokens.getName(drop.identifier()), drop.ifExists() != null);
+            case SqlParser.RenameConstraintContext rename ->
+                new Definition.RenameConstraint(Tokens.getName(rename.oldName), Tokens.getName(rename.newName));
             case SetDefaultContext set ->
                 new Definition.SetDefault(
                         Tokens.getName(set.identifier()), expressions.buildOptional(set.expression()));

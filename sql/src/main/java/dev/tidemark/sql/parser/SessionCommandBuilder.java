@@ -60,6 +60,11 @@ final class SessionCommandBuilder {
             default ->
                 switch (context) {
                     case RefreshContext _ -> "REFRESH MATERIALIZED VIEW";
+                    case SqlParser.SetOwnerContext set ->
+                        "ALTER "
+                                + DefinitionBuilder.getObjectKind(set)
+                                        .toString()
+                                        .toUpperCase(Locale.ROOT);
                     default -> context.getStart().getText().toUpperCase(Locale.ROOT);
                 };
         };
@@ -88,6 +93,18 @@ final class SessionCommandBuilder {
                 new SessionCommand.ImportSnapshot(
                         StringLiterals.decodeString(set.STRING().getSymbol()));
             case SetContext set -> buildSet(set);
+            case SqlParser.SetRoleContext set ->
+                new SessionCommand.SetSetting(
+                        "role",
+                        name != null
+                                ? name
+                                : StringLiterals.decodeString(set.STRING().getSymbol()),
+                        set.local != null);
+            case SqlParser.SetOwnerContext set ->
+                new SessionCommand.SetOwner(new SessionCommand.CheckRelations(
+                        List.of(Tokens.getQualifiedName(set.qualifiedName())),
+                        set.TABLE() != null ? null : DefinitionBuilder.getObjectKind(set),
+                        null));
             case ResetContext reset ->
                 reset.settingName().ALL() != null
                         ? new SessionCommand.ResetAll()

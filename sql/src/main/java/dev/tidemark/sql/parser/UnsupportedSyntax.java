@@ -16,14 +16,14 @@ final class UnsupportedSyntax {
     private static final int CONTEXT_TOKEN_COUNT = 3;
 
     private static final Pattern STATEMENT = Pattern.compile(
-            "(?:CALL|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
-                    + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
+            "(?:CALL|CREATE UNLOGGED SEQUENCE|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
+                    + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED |SEQUENCE )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
                     + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
-                    + "|SET (?:LOCAL |SESSION )?(?:ROLE|SCHEMA|SESSION AUTHORIZATION|XML OPTION|NAMES)"
+                    + "|SET (?:LOCAL |SESSION )?(?:SCHEMA|SESSION AUTHORIZATION|XML OPTION|NAMES)"
                     + "|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW|TABLE ALL|(?:USER|ROLE) (?:ALL|CURRENT_USER|CURRENT_ROLE|SESSION_USER))"
                     + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:UNLOGGED )?(?:ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONSTRAINT TRIGGER|CONVERSION"
                     + "|DATABASE|DEFAULT \\w+|DOMAIN|EVENT TRIGGER|EXTENSION|FUNCTION|GROUP|LANGUAGE|LARGE OBJECT|OPERATOR|OWNED|POLICY|PROCEDURE"
-                    + "|ROUTINE|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|TABLESPACE|TEXT SEARCH|TRANSFORM|TRIGGER|TYPE"
+                    + "|ROUTINE|RULE|SCHEMA|SERVER|STATISTICS|SUBSCRIPTION|TABLESPACE|TEXT SEARCH|TRANSFORM|TRIGGER|TYPE"
                     + "|USER MAPPING|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|FOREIGN|RECURSIVE|TRUSTED|PROCEDURAL) \\w+))\\b");
 
     /** Words of PostgreSQL's grammar that this grammar lacks. One of them at or just before the failure names the feature. */
@@ -53,7 +53,6 @@ TABLESPACE VALID""".split(" "));
             new Feature("@?NOT @?(VALID|ENFORCED)", "a constraint that is not validated or not enforced"),
             new Feature("@NULLS (NOT )?DISTINCT", "NULLS [NOT] DISTINCT"),
             new Feature("ALWAYS AS @\\(", "a generated column"),
-            new Feature("@(MINVALUE|MAXVALUE|CYCLE|SEQUENCE NAME)", "this sequence option"),
             new Feature("OVERRIDING @USER", "OVERRIDING USER VALUE"),
             new Feature("@PARTITION (BY|OF)", "declarative partitioning"),
             new Feature("@INHERITS", "table inheritance"),
@@ -61,7 +60,6 @@ TABLESPACE VALID""".split(" "));
             new Feature("@INCLUDE \\(", "a constraint with INCLUDE"),
             new Feature("@WITH \\(|WITH @\\(|@TABLESPACE", "a storage parameter"),
             new Feature("@COLLATE", "a column collation"),
-            new Feature("WITH @?NO @?DATA", "WITH NO DATA"),
             new Feature("WITH @?(CASCADED |LOCAL )?CHECK", "WITH CHECK OPTION"),
             new Feature("@WITH TIES", "WITH TIES"),
             new Feature("CURRENT @OF", "WHERE CURRENT OF"),
@@ -113,7 +111,7 @@ TABLESPACE VALID""".split(" "));
                     "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED)\\b",
                     "this change of an IDENTITY column"),
             new Feature(
-                    "^ALTER TABLE.*\\n.*\\b((RENAME|ALTER) @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
+                    "^ALTER TABLE.*\\n.*\\b(ALTER @?CONSTRAINT|SET @?(UNLOGGED|WITHOUT))\\b",
                     "this form of ALTER TABLE"),
             new Feature(
                     "^(ALTER|CREATE).*\\n.*(@USING \\w|@WITHOUT|@ON COMMIT|@AS\\b|AS @EXECUTE|\\( @\\)|START @\\+|@RESTART|\\w @\\. \\w+ =|DEFAULT \\S+ @([<>=]|IS\\b))",

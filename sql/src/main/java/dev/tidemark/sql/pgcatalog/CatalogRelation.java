@@ -5,6 +5,8 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.SequenceDefinition;
+import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -13,12 +15,14 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.function.SequenceFunctions;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.value.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,21 +74,18 @@ record CatalogRelation(
 
     record Check(String name, String predicateText, List<ColumnDefinition> columns) {}
 
-    /** The sequence of {@code column}, which has {@code attributeNumber} in the table {@code tableOid}. */
-    record Sequence(long oid, String name, long tableOid, int attributeNumber, ColumnDefinition column) {}
-
-    /** Returns the tables and views, each followed by its indexes and sequences. */
+    /** Returns the tables, views and sequences, each followed by its indexes. */
     static Stream<CatalogRelation> listRelations(Catalog catalog) {
-        return Stream.concat(
+        Map<Integer, SequenceDefinition> sequences = Sequences.listSequences(catalog);
+        return Streams.concat(
                         catalog.tables().values().stream()
                                 .filter(table -> table.kind() == TableKind.BASE)
-                                .map(CatalogRelation::describeTable),
-                        catalog.views().values().stream().map(CatalogRelation::describeView))
+                                .map(table -> describeTable(table, sequences)),
+                        catalog.views().values().stream().map(CatalogRelation::describeView),
+                        sequences.values().stream().map(CatalogRelation::describeSequence))
                 .sorted(Comparator.comparingLong(CatalogRelation::oid))
-                .flatMap(relation -> Streams.concat(
-                        Stream.of(relation),
-                        relation.indexes.stream().map(CatalogRelation::describeIndex),
-                        relation.listSequences().map(CatalogRelation::describeSequence)));
+                .flatMap(relation -> Stream.concat(
+                        Stream.of(relation), relation.indexes.stream().map(CatalogRelation::describeIndex)));
     }
 
     /** Returns the built-in relations as views. Tools such as jOOQ detect features by looking for them. */
@@ -109,24 +110,18 @@ record CatalogRelation(
         return CatalogTable.createRow(keyColumns.stream().map(column -> columns.indexOf(column) + 1));
     }
 
-    Stream<Sequence> listSequences() {
-        return columns.stream()
-                .flatMap(column -> column.sequenceId() instanceof Integer sequenceId
-                        ? Stream.of(new Sequence(
-                                sequenceId,
-                                ObjectIds.getSequenceName(name, column),
-                                oid,
-                                columns.indexOf(column) + 1,
-                                column))
-                        : Stream.of());
+    private static CatalogRelation describeSequence(SequenceDefinition sequence) {
+        return new CatalogRelation(sequence.id(), sequence.getName(), "S", List.of(), List.of(), List.of());
     }
 
-    private static CatalogRelation describeSequence(Sequence sequence) {
-        return new CatalogRelation(sequence.oid, sequence.name, "S", List.of(), List.of(), List.of());
-    }
-
-    private static CatalogRelation describeTable(TableDefinition table) {
-        List<ColumnDefinition> columns = table.columns();
+    /** ORMs recognize a serial column by its default. */
+    private static CatalogRelation describeTable(TableDefinition table, Map<Integer, SequenceDefinition> sequences) {
+        List<ColumnDefinition> columns = table.columns().stream()
+                .map(column ->
+                        column.serial() && sequences.get(column.sequenceId()) instanceof SequenceDefinition sequence
+                                ? column.withDefault(SequenceFunctions.createCall(sequence))
+                                : column)
+                .toList();
         List<Index> indexes = new ArrayList<>();
         if (ObjectIds.hasDeclaredPrimaryKey(table)) {
             indexes.add(new Index(

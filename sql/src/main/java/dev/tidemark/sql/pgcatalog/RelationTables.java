@@ -13,7 +13,6 @@ import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.function.ExpressionPrinter;
-import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
@@ -147,23 +146,16 @@ final class RelationTables {
                 TypeNames.getTypeModifier(type),
                 type.isArray() ? 1 : 0,
                 column.notNull(),
-                formatDefault(relation, column) != null,
+                formatDefault(column) != null,
                 identity);
     }
 
     private static @Nullable Object[] describeDefault(CatalogRelation relation, int index) {
         return listValues(
-                relation.oid(),
-                index + 1,
-                formatDefault(relation, relation.columns().get(index)));
+                relation.oid(), index + 1, formatDefault(relation.columns().get(index)));
     }
 
-    /** ORMs recognize a serial column by this form of its default. */
-    private static @Nullable String formatDefault(CatalogRelation relation, ColumnDefinition column) {
-        if (column.sequenceId() != null && column.serial()) {
-            String sequenceName = Texts.quoteIdentifier(ObjectIds.getSequenceName(relation.name(), column));
-            return "nextval(" + Texts.quoteLiteral(sequenceName) + "::regclass)";
-        }
+    private static @Nullable String formatDefault(ColumnDefinition column) {
         Expression value = column.defaultValue();
         return value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?");
     }

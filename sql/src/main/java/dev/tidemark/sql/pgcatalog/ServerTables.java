@@ -34,12 +34,12 @@ final class ServerTables {
             pg_collation: oid oid, collname name, collnamespace oid
             pg_description: objoid oid, classoid oid, objsubid int4, description text
             pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
-            pg_extension: oid oid, extname name, extnamespace oid, extversion text
+            pg_extension: oid oid, extname name, extowner oid, extnamespace oid, extversion text
             pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
             pg_opclass: oid oid, opcname name, opcdefault bool
             pg_partitioned_table: partrelid oid, partstrat "char"
             pg_policy: oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles _oid, polqual text, polwithcheck text
-            pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid, proretset bool, proargmodes _char
+            pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid, proretset bool, proargtypes _oid, proargmodes _char
             pg_publication_namespace: oid oid, pnpubid oid, pnnspid oid
             pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid
             pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled "char"

@@ -219,7 +219,7 @@ final class DataStatementPlanner {
         BoundQuery query = bindRead(node);
         SessionCalls.Split split = context.getSessionCalls().splitQuery(query);
         if (split.outputs() != null && !changes.isEmpty()) {
-            throw SqlException.createUnsupported("set_config beside an advisory lock function");
+            throw SqlException.createUnsupported("set_config beside an advisory lock or sequence function");
         }
         callsSystemFunction |= split.outputs() != null;
         if (select.asOf() != null) {

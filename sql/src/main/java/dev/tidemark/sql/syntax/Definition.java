@@ -51,6 +51,14 @@ public sealed interface Definition extends StatementNode {
 
     record AlterTable(QualifiedName name, boolean ifExists, List<Alteration> alterations) implements Definition {}
 
+    record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options) implements Definition {}
+
+    record AlterSequence(QualifiedName name, boolean ifExists, SequenceOptions options) implements Definition {}
+
+    /** Renames an index or a sequence. */
+    record RenameRelation(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
+            implements Definition {}
+
     /** TRUNCATE with RESTART IDENTITY, which replaces sequences. */
     record TruncateAndRestart(DataStatement.Truncate truncate) implements Definition {}
 
@@ -110,7 +118,8 @@ public sealed interface Definition extends StatementNode {
         TABLE,
         INDEX,
         VIEW,
-        MATERIALIZED_VIEW;
+        MATERIALIZED_VIEW,
+        SEQUENCE;
 
         @Override
         public String toString() {
@@ -119,8 +128,8 @@ public sealed interface Definition extends StatementNode {
     }
 
     /** A column that takes its values from a sequence. It refuses explicit values if {@code generatedAlways}. */
-    record Identity(boolean generatedAlways, boolean serial, long start, long increment, long cacheSize) {
-        public static final Identity SERIAL = new Identity(false, true, 1, 1, 1);
+    record Identity(boolean generatedAlways, boolean serial, SequenceOptions options) {
+        public static final Identity SERIAL = new Identity(false, true, SequenceOptions.NONE);
     }
 
     record ColumnSpecification(
@@ -173,10 +182,14 @@ public sealed interface Definition extends StatementNode {
     record SetType(
             String columnName, SqlType type, @Nullable ExpressionNode value) implements Alteration {}
 
-    /** A null {@code nextValue} stands for the column's start value. */
-    record RestartIdentity(String columnName, @Nullable Long nextValue) implements Alteration {}
+    /** RESTART or SET CACHE of an identity or serial column. */
+    record AlterIdentity(String columnName, SequenceOptions options) implements Alteration {}
 
-    record SetCache(String columnName, long cacheSize) implements Alteration {}
+    record AddIdentity(String columnName, Identity identity) implements Alteration {}
+
+    record DropIdentity(String columnName, boolean ifExists) implements Alteration {}
+
+    record RenameConstraint(String oldName, String newName) implements Alteration {}
 
     record SetDefault(String columnName, @Nullable ExpressionNode value) implements Alteration {}
 

@@ -57,6 +57,9 @@ public sealed interface SessionCommand extends StatementNode {
             Definition.@Nullable ObjectKind kind,
             @Nullable String columnName) implements SessionCommand {}
 
+    /** OWNER TO, which a dump has for each relation. Relations have no owners. */
+    record SetOwner(CheckRelations check) implements SessionCommand {}
+
     /** Returns the next {@code rowCount} rows of a cursor. */
     record Fetch(String name, long rowCount) implements SessionCommand {}
 

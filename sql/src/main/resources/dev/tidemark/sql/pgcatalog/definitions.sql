@@ -15,6 +15,8 @@ CREATE FUNCTION pg_catalog.pg_get_serial_sequence(text, text) RETURN
     (SELECT 'public.' || d.objid::regclass::text
     FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_attribute a ON a.attrelid = d.refobjid AND a.attnum = d.refobjsubid
     WHERE d.refobjid = $1::regclass AND a.attname = $2);
+CREATE FUNCTION pg_catalog.oidvectortypes(_oid) RETURN
+    (SELECT coalesce(string_agg(format_type(t, NULL), ', ' ORDER BY n), '') FROM unnest($1) WITH ORDINALITY u (t, n));
 CREATE FUNCTION pg_catalog.nameconcatoid(name, oid) RETURN ($1 || '_' || $2::text)::name;
 CREATE FUNCTION pg_catalog.pg_is_other_temp_schema(oid) RETURN false;
 CREATE FUNCTION pg_catalog.pg_encoding_to_char(int4) RETURN CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END::name;
@@ -112,7 +114,7 @@ CREATE VIEW information_schema.columns AS
         a.attnum::text AS dtd_identifier, 'NO' AS is_self_referencing, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
         CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, s.seqstart::text AS identity_start,
         s.seqincrement::text AS identity_increment, s.seqmax::text AS identity_maximum, s.seqmin::text AS identity_minimum,
-        'NO' AS identity_cycle, 'NEVER' AS is_generated, NULL::text AS generation_expression,
+        CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END AS identity_cycle, 'NEVER' AS is_generated, NULL::text AS generation_expression,
         CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
@@ -163,9 +165,9 @@ CREATE VIEW information_schema.sequences AS
     SELECT current_database() AS sequence_catalog, 'public'::name AS sequence_schema, c.relname AS sequence_name,
         format_type(s.seqtypid, NULL) AS data_type, information_schema._pg_numeric_precision(s.seqtypid, -1) AS numeric_precision,
         2 AS numeric_precision_radix, 0 AS numeric_scale, s.seqstart::text AS start_value, s.seqmin::text AS minimum_value,
-        s.seqmax::text AS maximum_value, s.seqincrement::text AS increment, 'NO' AS cycle_option
-    FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid JOIN pg_catalog.pg_depend d ON d.objid = s.seqrelid
-    WHERE d.deptype <> 'i';
+        s.seqmax::text AS maximum_value, s.seqincrement::text AS increment, CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END AS cycle_option
+    FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid LEFT JOIN pg_catalog.pg_depend d ON d.objid = s.seqrelid
+    WHERE d.deptype IS DISTINCT FROM 'i';
 
 -- There are no generated columns or user-defined functions.
 CREATE VIEW information_schema.column_column_usage AS

@@ -109,7 +109,7 @@ class StatementParserTest {
             CREATE TEMP TABLE t (a int)                              | TEMP TABLE
             CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial
             CREATE INDEX ON t (lower(a))                             | expression
-            ALTER TABLE t ALTER a DROP IDENTITY                      | IDENTITY
+            ALTER TABLE t ALTER a SET GENERATED ALWAYS               | IDENTITY
             ALTER TABLE t ALTER a SET STORAGE plain                  | STORAGE
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
             SELECT interval '1-2' year to month                      | range of fields

@@ -67,7 +67,9 @@ class RestoreTest {
             executeAll(
                     connection,
                     "CREATE TABLE scans (id int PRIMARY KEY, previous_id int REFERENCES scans, barcode_id int REFERENCES barcodes ON DELETE CASCADE)",
-                    "INSERT INTO scans VALUES (1, 2, 1), (2, 1, 1)");
+                    "INSERT INTO scans VALUES (1, 2, 1), (2, 1, 1)",
+                    "CREATE SEQUENCE scan_ids START 100 INCREMENT 10",
+                    "SELECT nextval('scan_ids')");
             source.runBackupCommand("create", directory.resolve("barcodes")).getSuccessfulOutput();
 
             executeAll(
@@ -164,6 +166,8 @@ class RestoreTest {
                     .isEqualTo("auditor, tidemark");
             assertState(target, "INSERT INTO barcodes (id, code_7) VALUES (0, 1)", "23505");
             assertState(target, "INSERT INTO scans VALUES (3, 4, NULL)", "23503");
+            assertThat(Long.parseLong(queryText(target, "SELECT nextval('scan_ids')")))
+                    .isGreaterThanOrEqualTo(110);
             executeOnCluster(target, "DELETE FROM barcodes WHERE id = 1");
             assertThat(queryText(target, "SELECT count(*) FROM scans")).isEqualTo("0");
         }

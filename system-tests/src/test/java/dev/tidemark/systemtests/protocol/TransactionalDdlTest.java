@@ -289,4 +289,44 @@ class TransactionalDdlTest extends ProtocolFixture {
         assertThat(client.runQuery("INSERT INTO bays (id, code) VALUES (0, %d)".formatted(6000 + count)))
                 .isEqualTo("E(23505) Z(I)");
     }
+
+    @Test
+    void sequencesFollowTheirTransactionAndEveryGateway() {
+        runAll(
+                client,
+                "BEGIN",
+                "CREATE SEQUENCE numbers START 5",
+                "CREATE TABLE lanes (id int DEFAULT nextval('numbers'))",
+                "ALTER SEQUENCE numbers OWNED BY lanes.id");
+        assertThat(client.queryRow("SELECT nextval('numbers')")).isEqualTo("5");
+        runAll(
+                client,
+                "INSERT INTO lanes DEFAULT VALUES",
+                "SAVEPOINT a",
+                "SELECT setval('numbers', 900)",
+                "INSERT INTO lanes DEFAULT VALUES",
+                "ROLLBACK TO a",
+                "SELECT setval('numbers', 200)",
+                "INSERT INTO lanes DEFAULT VALUES",
+                "COMMIT");
+        assertThat(observer.queryRow("SELECT array_agg(id ORDER BY id) FROM lanes"))
+                .isEqualTo("{6,201}");
+
+        // The gateway of the observer has cached values when the sequence moves.
+        runAll(observer, "ALTER SEQUENCE numbers CACHE 100", "SELECT nextval('numbers')");
+        runAll(client, "SELECT setval('numbers', 1000, false)");
+        assertThat(observer.queryRow("SELECT nextval('numbers')")).isEqualTo("1000");
+    }
+
+    @Test
+    void resubmittedSetvalDoesNotMoveItsSequenceAgain() {
+        runAll(client, CREATE_LANES);
+        String request = "SET LOCAL tidemark.request_id = 'move-lanes'; SELECT setval('lanes_id_seq', 50)";
+        runAll(client, request);
+        assertThat(observer.queryRow("SELECT nextval('lanes_id_seq')")).isEqualTo("51");
+
+        runAll(client, request);
+
+        assertThat(observer.queryRow("SELECT nextval('lanes_id_seq')")).isEqualTo("52");
+    }
 }

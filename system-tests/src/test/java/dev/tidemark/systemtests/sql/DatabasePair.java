@@ -49,9 +49,9 @@ final class DatabasePair implements AutoCloseable {
                 Statement statement = tidemark.createStatement()) {
             List<String> drops = new ArrayList<>();
             try (ResultSet relations = statement.executeQuery("""
-                    SELECT 'DROP ' || CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' ELSE 'MATERIALIZED VIEW' END
+                    SELECT 'DROP ' || CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' WHEN 'S' THEN 'SEQUENCE' ELSE 'MATERIALIZED VIEW' END
                         || ' IF EXISTS ' || quote_ident(relname) || ' CASCADE'
-                    FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm')""")) {
+                    FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm', 'S') ORDER BY relkind = 'S'""")) {
                 while (relations.next()) {
                     drops.add(relations.getString(1));
                 }

@@ -35,6 +35,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "analytics.sql, false",
         "analytics.sql, true",
         "rewrites.sql, false",
+        "sequences.sql, false",
+        "sequences.sql, true",
         "windows.sql, false",
         "padding.sql, false",
         "padding.sql, true",
@@ -105,6 +107,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
             String[] setup = {
                 "CREATE TABLE t (id int PRIMARY KEY, a int, s text, j jsonb, r int[], d date, ts timestamp)",
                 "CREATE TABLE read_whole (id int, a int)",
+                "CREATE SEQUENCE ts",
                 "CREATE VIEW whole_rows AS SELECT to_jsonb(r), 'read_whole'::regclass::text FROM read_whole r"
             };
             Queries.executeAll(databases.getTidemark(), setup);

@@ -23,7 +23,7 @@ ALTER TABLE loads ALTER id TYPE int USING count(*)
 ALTER TABLE loads ALTER id TYPE smallint USING id + 10
 SELECT * FROM loads WHERE id = 12
 SELECT column_name, data_type, is_nullable FROM information_schema.columns WHERE table_name = 'loads'
-SELECT conname, contype FROM pg_constraint WHERE conrelid = 'loads'::regclass
+SELECT conname, contype FROM pg_constraint WHERE contype <> 'n' AND conrelid = 'loads'::regclass
 CREATE TABLE stops (name text, load smallint REFERENCES loads ON DELETE CASCADE, spare int)
 INSERT INTO stops VALUES ('a', 11), ('b', 12), ('b', 13)
 CREATE VIEW named AS SELECT * FROM stops WHERE name > 'a'
@@ -50,6 +50,6 @@ ALTER TABLE loads DROP CONSTRAINT loads_pkey
 ALTER TABLE loads DROP CONSTRAINT loads_pkey CASCADE, ADD PRIMARY KEY (dock, id)
 INSERT INTO stops (label, load) VALUES ('d', 1)
 SELECT * FROM counted
-SELECT conname, contype FROM pg_constraint WHERE conrelid IN ('loads'::regclass, 'stops'::regclass)
+SELECT conname, contype FROM pg_constraint WHERE contype <> 'n' AND conrelid IN ('loads'::regclass, 'stops'::regclass)
 DROP TABLE stops
 DROP TABLE stops, loads CASCADE

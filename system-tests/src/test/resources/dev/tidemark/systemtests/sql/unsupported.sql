@@ -207,3 +207,11 @@ ALTER TABLE read_whole RENAME a TO b
 ALTER TABLE read_whole RENAME TO renamed
 CREATE VIEW locking AS SELECT * FROM t FOR UPDATE
 SELECT set_config('app.dock', '1', true), (SELECT max(s) || current_setting('app.dock', true) FROM t)
+SELECT id FROM t WHERE a = nextval('ts')
+SELECT (SELECT nextval('ts'))
+UPDATE t SET a = 1 WHERE a = nextval('ts')
+INSERT INTO t (id) SELECT n FROM (SELECT nextval('ts') n) s
+INSERT INTO t (id) SELECT nextval(s) FROM t
+CREATE VIEW numbered AS SELECT nextval('ts')
+ALTER SEQUENCE ts INCREMENT BY 2
+WITH w AS (DELETE FROM t RETURNING id) SELECT nextval('ts') FROM w

@@ -1,0 +1,3 @@
+CREATE TABLE lanes (id int PRIMARY KEY);
+DELETE FROM tenders;
+INSERT INTO carriers (name) VALUES ('north');
