@@ -101,7 +101,7 @@ final class OutcomeRelations {
     }
 
     private static String getId(SystemRelations.Request request) {
-        if (request.readRole() == UserDefinition.Role.READ_ONLY) {
+        if (request.readRole().compareTo(UserDefinition.Role.READ_WRITE) < 0) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: an outcome look-up writes a fence, so it needs a read-write user");

@@ -15,44 +15,66 @@ import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Privilege;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.catalog.UserDefinition.Role;
+import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.DataStatement;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks statements against the role of the session's user: when they start, and again with each catalog that they run with.
- * A write commits only under the catalog that it was last planned with, so none commits after its user has lost the role.
+ * Checks statements against the privileges of the session's current user: when they start, and again with each catalog that they run with.
+ * A write commits only under the catalog that it was last planned with, so none commits after its user has lost a privilege.
  * For the session's thread only.
  */
 final class AccessControl {
     private final GatewayServices services;
     private final SessionActivity activity;
-    private @Nullable UserDefinition user;
+    private final SessionSettings settings;
+
+    /** These are from the latest catalog that the session has seen. */
     private long catalogVersion;
 
-    AccessControl(GatewayServices services, SessionActivity activity) {
+    private @Nullable UserDefinition user;
+    private Map<String, UserDefinition> users = Map.of();
+    private Privileges privileges = Privileges.NONE;
+    private @Nullable Identity identity;
+
+    /** The user {@code name} with all that it inherits. */
+    private record Identity(String name, Role role, Set<String> roleNames) {
+        boolean hasRole(Role required) {
+            return role.compareTo(required) >= 0;
+        }
+
+        /** UPDATE of a sequence includes its USAGE. */
+        boolean hasPrivilege(Catalog catalog, int relationId, Privilege privilege) {
+            return hasRole(privilege.getImplyingRole())
+                    || catalog.getPrivileges().isGranted(roleNames, relationId, privilege)
+                    || (privilege == Privilege.USAGE && hasPrivilege(catalog, relationId, Privilege.UPDATE));
+        }
+    }
+
+    AccessControl(GatewayServices services, SessionActivity activity, SessionSettings settings) {
         this.services = services;
         this.activity = activity;
+        this.settings = settings;
         this.catalogVersion = activity.getLogin().catalogVersion() - 1;
-        getRole();
+        checkUserExists();
     }
 
     /** Ends the session if its user was dropped. */
-    Role getRole() {
-        return getRole(services.coordinator().getCatalog());
+    void checkUserExists() {
+        observeCatalog(services.coordinator().getCatalog());
     }
 
-    /** Returns the role after all acknowledged DDL, for an action that no commit validates. */
-    Role refreshRole() {
-        return getRole(services.coordinator().refreshCatalog(activity.getCancellation()));
-    }
-
-    /** Returns the role in {@code catalog}, or in a later one that the session has seen. */
-    private Role getRole(Catalog catalog) {
+    private void observeCatalog(Catalog catalog) {
         if (catalog.version() > catalogVersion) {
             Login login = activity.getLogin();
             UserDefinition current = services.users().findUser(catalog, login);
@@ -60,73 +82,140 @@ final class AccessControl {
                 throw new ConnectionClosedException(login.createDroppedError());
             }
             user = current;
+            users = catalog.users();
+            privileges = catalog.getPrivileges();
+            identity = null;
             catalogVersion = catalog.version();
         }
-        return Objects.requireNonNull(user).role();
     }
 
+    private Catalog refreshCatalog() {
+        return services.coordinator().refreshCatalog(activity.getCancellation());
+    }
+
+    /** Returns the user that has logged in. */
     UserDefinition getUser() {
-        getRole();
+        checkUserExists();
         return Objects.requireNonNull(user);
     }
 
     UserDefinition refreshUser() {
-        refreshRole();
+        observeCatalog(refreshCatalog());
         return getUser();
     }
 
-    void checkStatement(CompiledStatement statement, boolean readOnlyTransaction) {
-        Role requiredRole = getRequiredRole(statement);
-        if (getRole().compareTo(requiredRole) < 0) {
-            // The role may just have been granted through another gateway.
-            checkRole(statement, services.coordinator().refreshCatalog(activity.getCancellation()));
+    String getCurrentUserName() {
+        return settings.getValues().currentUserName();
+    }
+
+    /** Returns {@code name} as of {@code catalog}, or of a later one that the session has seen. It has nothing if the session may no longer assume it. */
+    private Identity resolveIdentity(String name, Catalog catalog) {
+        observeCatalog(catalog);
+        if (identity == null || !identity.name().equals(name)) {
+            identity = findAssumableUser(name) instanceof UserDefinition assumed
+                    ? new Identity(name, privileges.resolveRole(assumed, users), privileges.collectRoleNames(name))
+                    : new Identity(name, Role.RESTRICTED, Set.of());
         }
-        if (readOnlyTransaction && requiredRole != Role.READ_ONLY) {
+        return identity;
+    }
+
+    private @Nullable UserDefinition findAssumableUser(String name) {
+        UserDefinition own = Objects.requireNonNull(user);
+        if (name.equals(own.name())) {
+            return own;
+        }
+        return own.role() == Role.ADMINISTRATOR
+                        || privileges.collectRoleNames(own.name()).contains(name)
+                ? users.get(name)
+                : null;
+    }
+
+    /** SET ROLE. */
+    void checkMayAssumeRole(String name) {
+        if (!name.equals(refreshUser().name()) && findAssumableUser(name) == null) {
+            throw users.containsKey(name)
+                    ? new SqlException(
+                            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"")
+                    : new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
+        }
+    }
+
+    /** {@code planner} returns the statement as planned with a shared catalog. */
+    void checkStatement(
+            CompiledStatement statement, Function<Catalog, CompiledStatement> planner, boolean readOnlyTransaction) {
+        String name = getCurrentUserName();
+        if (findDenial(name, statement, services.coordinator().getCatalog()) != null) {
+            // The privilege may just have been granted through another gateway, or the plan may name a relation that
+            // has been replaced.
+            Catalog latest = refreshCatalog();
+            checkPrivileges(name, planner.apply(latest), latest);
+        }
+        if (readOnlyTransaction && isWrite(statement)) {
             throw createReadOnlyRefusal(getCommandName(statement));
         }
-    }
-
-    /** A locking read can delay other transactions, so it needs what a write needs. */
-    void checkLockingRead(boolean readOnlyTransaction) {
-        checkWritingQuery("SELECT FOR UPDATE", readOnlyTransaction);
-    }
-
-    /** Throws unless the session may write, which the part {@code commandName} of a query needs. */
-    void checkWritingQuery(String commandName, boolean readOnlyTransaction) {
-        if (getRole() == Role.READ_ONLY && refreshRole() == Role.READ_ONLY) {
-            throw createDenial(commandName, Role.READ_WRITE);
-        }
-        if (readOnlyTransaction) {
-            throw createReadOnlyRefusal(commandName);
+        if (readOnlyTransaction
+                && !statement.executables().isEmpty()
+                && !statement.planned().locks().isEmpty()) {
+            throw createReadOnlyRefusal("SELECT FOR UPDATE");
         }
     }
 
-    /** Throws unless the user may lock rows under {@code catalog}. */
-    void checkLockingRole(Catalog catalog) {
-        if (getRole(catalog) == Role.READ_ONLY) {
-            throw createDenial("SELECT FOR UPDATE", Role.READ_WRITE);
+    /** Throws unless the user {@code name} may run {@code statement} under the shared {@code catalog}, with which it must have been planned. */
+    void checkPrivileges(String name, CompiledStatement statement, Catalog catalog) {
+        if (findDenial(name, statement, catalog) instanceof SqlException denial) {
+            throw denial;
         }
     }
 
-    /** Throws unless the user may run {@code statement} under {@code catalog}. */
-    void checkRole(CompiledStatement statement, Catalog catalog) {
+    private @Nullable SqlException findDenial(String name, CompiledStatement statement, Catalog catalog) {
+        Identity current = resolveIdentity(name, catalog);
         Role requiredRole = getRequiredRole(statement);
-        if (getRole(catalog).compareTo(requiredRole) < 0) {
-            throw createDenial(getCommandName(statement), requiredRole);
+        if (!current.hasRole(requiredRole)) {
+            return new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: %s needs %s, and user \"%s\" is not one"
+                            .formatted(
+                                    getCommandName(statement),
+                                    requiredRole == Role.ADMINISTRATOR ? "an administrator" : "a read-write user",
+                                    name));
+        }
+        if (current.hasRole(Role.READ_WRITE)) {
+            return null;
+        }
+        for (Map.Entry<Integer, Set<Privilege>> required :
+                statement.planned().privileges().entrySet()) {
+            for (Privilege privilege : required.getValue()) {
+                if (!current.hasPrivilege(catalog, required.getKey(), privilege)) {
+                    return createDenial(name, privilege, required.getKey(), catalog);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** {@code nextval} in a query. */
+    void checkSequenceUsage(int sequenceId) {
+        Catalog catalog = services.coordinator().getCatalog();
+        if (!resolveIdentity(getCurrentUserName(), catalog).hasPrivilege(catalog, sequenceId, Privilege.USAGE)) {
+            throw createDenial(getCurrentUserName(), Privilege.USAGE, sequenceId, catalog);
+        }
+        if (settings.getValues().readOnly()) {
+            throw createReadOnlyRefusal("nextval()");
         }
     }
 
     /**
-     * Returns {@code subscription} without the rows that were written after DROP USER. The gateway's catalog is at least as
-     * recent as each batch.
+     * Returns {@code subscription}, the rows of {@code statement}, without those that were written after DROP USER or REVOKE. The gateway's
+     * catalog is at least as recent as each batch.
      */
-    UpdateCursor guardSubscription(UpdateCursor subscription, boolean usesSlot) {
+    UpdateCursor guardSubscription(UpdateCursor subscription, CompiledStatement statement, boolean usesSlot) {
+        String name = getCurrentUserName();
         return Cursors.create(
                 () -> {
                     List<Update> batch = subscription.next();
-                    UserDefinition current = getUser();
+                    checkPrivileges(name, statement, services.coordinator().getCatalog());
                     if (usesSlot) {
-                        SlotClient.checkPrivilege(current);
+                        SlotClient.checkPrivilege(getUser());
                     }
                     return batch;
                 },
@@ -134,24 +223,33 @@ final class AccessControl {
     }
 
     /** Ends the session instead if the rows come from a catalog without its user. A reader may refresh the gateway's catalog. */
-    List<Row> readSystemRelation(String name, Row arguments, SessionSettings settings, SessionCatalog catalog) {
+    List<Row> readSystemRelation(String name, Row arguments, SessionCatalog catalog) {
         List<Row> rows = services.systemRelations()
                 .readRelation(
                         name,
                         new SystemRelations.Request(
                                 arguments, activity, this::refreshRole, settings, catalog::resolveCatalog));
-        getRole();
+        checkUserExists();
         return rows;
     }
 
-    private SqlException createDenial(String commandName, Role requiredRole) {
+    /** Returns the role after all acknowledged DDL, for an action that no commit validates. Whoever may write anything may look up outcomes. */
+    private Role refreshRole() {
+        Identity current = resolveIdentity(getCurrentUserName(), refreshCatalog());
+        return !current.hasRole(Role.READ_WRITE) && privileges.grantsAnyWrite(current.roleNames())
+                ? Role.READ_WRITE
+                : current.role();
+    }
+
+    private static SqlException createDenial(String userName, Privilege privilege, int relationId, Catalog catalog) {
         return new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
-                "permission denied: %s needs %s, and user \"%s\" is not one"
+                "permission denied for relation %s: user \"%s\" lacks the privilege %s"
                         .formatted(
-                                commandName,
-                                requiredRole == Role.ADMINISTRATOR ? "an administrator" : "a read-write user",
-                                activity.getUserName()));
+                                ObjectIds.listRelationNames(catalog)
+                                        .getOrDefault((long) relationId, String.valueOf(relationId)),
+                                userName,
+                                privilege));
     }
 
     private static SqlException createReadOnlyRefusal(String commandName) {
@@ -160,20 +258,21 @@ final class AccessControl {
     }
 
     static boolean isWrite(CompiledStatement statement) {
-        return getRequiredRole(statement) != Role.READ_ONLY;
+        return switch (statement.getKind()) {
+            case QUERY -> SessionFunctionCalls.changesCatalog(statement);
+            case SUBSCRIBE, SESSION -> false;
+            case BLIND_WRITE, READ_DEPENDENT_WRITE ->
+                !(statement.parsed().node() instanceof DataStatement.SetConstraints);
+            case DDL -> true;
+        };
     }
 
+    /** Only a change of the catalog needs a role. */
     private static Role getRequiredRole(CompiledStatement statement) {
-        return switch (statement.getKind()) {
-            case QUERY -> SessionFunctionCalls.changesCatalog(statement) ? Role.READ_WRITE : Role.READ_ONLY;
-            case SUBSCRIBE, SESSION -> Role.READ_ONLY;
-            case BLIND_WRITE, READ_DEPENDENT_WRITE ->
-                statement.parsed().node() instanceof DataStatement.SetConstraints ? Role.READ_ONLY : Role.READ_WRITE;
-            case DDL ->
-                statement.getAction() instanceof Action.Ddl ddl && ddl.plan().administrative()
-                        ? Role.ADMINISTRATOR
-                        : Role.READ_WRITE;
-        };
+        if (statement.getAction() instanceof Action.Ddl ddl) {
+            return ddl.plan().administrative() ? Role.ADMINISTRATOR : Role.READ_WRITE;
+        }
+        return SessionFunctionCalls.changesCatalog(statement) ? Role.READ_WRITE : Role.RESTRICTED;
     }
 
     private static String getCommandName(CompiledStatement statement) {

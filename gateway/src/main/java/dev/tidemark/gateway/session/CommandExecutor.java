@@ -161,6 +161,7 @@ final class CommandExecutor {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
+        settings.setValue(Setting.ROLE.getKey(), null, false, machine.getPosition());
         settings.resetAll(machine.getPosition());
         store.closePortalsAndCursors();
         store.removeNamedStatements();

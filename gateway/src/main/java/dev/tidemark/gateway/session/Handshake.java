@@ -77,6 +77,11 @@ final class Handshake {
         Catalog catalog = awaitCatalog();
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         UserDefinition user = authenticateUser(userName, services.users().findUser(catalog, userName));
+        if (catalog.getPrivileges().noLoginNames().contains(userName)) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"" + userName + "\" is not permitted to log in");
+        }
         String databaseName = parameters.getOrDefault("database", DATABASE_NAME);
         if (!databaseName.equals(DATABASE_NAME)) {
             throw SqlError.of(SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist")

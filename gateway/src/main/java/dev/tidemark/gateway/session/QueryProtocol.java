@@ -147,7 +147,7 @@ final class QueryProtocol {
         }
         preparer.revalidatePlan(statement);
         // The plan may come from a catalog without the session's user.
-        access.getRole();
+        access.checkUserExists();
         return statement.pinColumns();
     }
 

@@ -77,7 +77,8 @@ final class Session implements AutoCloseable {
         this.activity = activity;
         this.settings = settings;
         this.work = work;
-        this.access = new AccessControl(services, activity);
+        this.access = new AccessControl(services, activity, settings);
+        settings.setRoleCheck(access::checkMayAssumeRole);
         SessionResources resources = new SessionResources(
                 services.coordinator(),
                 services.admission(),
@@ -89,7 +90,7 @@ final class Session implements AutoCloseable {
                 activity,
                 writer,
                 services.metrics(),
-                (name, arguments) -> access.readSystemRelation(name, arguments, settings, catalog));
+                (name, arguments) -> access.readSystemRelation(name, arguments, catalog));
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
@@ -256,7 +257,7 @@ final class Session implements AutoCloseable {
             throw new ConnectionClosedException(error);
         }
         // The error may describe a catalog without the session's user.
-        access.getRole();
+        access.checkUserExists();
         store.closeUnsuspendedPortals();
         if (!machine.isInTransactionBlock()) {
             store.endTransaction(false);

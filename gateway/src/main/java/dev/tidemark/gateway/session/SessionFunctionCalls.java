@@ -163,8 +163,7 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
         }
         return countsByRelation
                 .computeIfAbsent(relation, _ -> {
-                    access.checkWritingQuery(
-                            "nextval()", resources.settings().getValues().readOnly());
+                    access.checkSequenceUsage((int) relation.getLong(0));
                     return new SequenceCounts(Sequences.getSequence(
                             resources
                                     .catalog()

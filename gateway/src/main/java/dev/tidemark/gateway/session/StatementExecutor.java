@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -107,7 +108,7 @@ final class StatementExecutor {
             portal.closeSnapshot();
             return;
         }
-        access.getRole();
+        access.checkUserExists();
         machine.flushResults();
         results.sendDescription(portal);
         if (portal.getState() == Portal.State.SUSPENDED) {
@@ -150,7 +151,11 @@ final class StatementExecutor {
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         settings.getRequestScope().beginStatement(classifyStatement(compiled));
-        access.checkStatement(compiled, isReadOnly());
+        access.checkStatement(
+                compiled,
+                catalog -> portal.updatePlan(
+                        preparer.getResolver(compiled.parsed()).apply(catalog)),
+                isReadOnly());
         ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
@@ -427,6 +432,7 @@ final class StatementExecutor {
             UpdateCursor rows = access.guardSubscription(
                     Subscription.open(
                             resources.coordinator(), resources.activity().getCancellation(), request),
+                    compiled,
                     request.usesSlot());
             return new StatementResult(0, Cursors.withCloseAction(rows, releasePermit));
         } catch (RuntimeException | StackOverflowError e) {
@@ -484,7 +490,8 @@ final class StatementExecutor {
             Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
         Statement.Digest digest =
                 StatementDigests.createDigest(resources.activity().getLogin(), portal, null);
-        Consumer<Catalog> accessCheck = catalog -> access.checkRole(portal.getPlan(), catalog);
+        String userName = access.getCurrentUserName();
+        Consumer<Catalog> accessCheck = catalog -> access.checkPrivileges(userName, portal.getPlan(), catalog);
         DdlExecutor executor =
                 new DdlExecutor(resources, services.users(), ddl, context, digest.getAsLong(), accessCheck);
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
@@ -508,19 +515,14 @@ final class StatementExecutor {
     private Statement createStatement(
             Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
         List<LockPlan> locks = portal.getPlan().planned().locks();
-        boolean takesLocks = !locks.isEmpty();
-        if (takesLocks) {
-            access.checkLockingRead(isReadOnly());
-        }
+        String userName = access.getCurrentUserName();
         int partCount = portal.getPlan().executables().size();
         UnaryOperator<Catalog> resolver = preparer.getResolver(portal.getPlan().parsed());
         Statement statement = new Statement(
                 catalog -> {
-                    access.checkRole(portal.getPlan(), catalog);
-                    if (takesLocks) {
-                        access.checkLockingRole(catalog);
-                    }
-                    return portal.getExecutable(resolver.apply(catalog), partIndex, partCount);
+                    ExecutablePlan plan = portal.getExecutable(resolver.apply(catalog), partIndex, partCount);
+                    access.checkPrivileges(userName, portal.getPlan(), catalog);
+                    return plan;
                 },
                 () -> StatementPreparer.readsPast(portal.getPlan().parsed())
                         ? portal.getPlan().planned().namedColumns()
@@ -543,7 +545,7 @@ final class StatementExecutor {
                                 resolver,
                                 portal.updatePlan(resolver.apply(catalog)),
                                 context));
-        return takesLocks
+        return !locks.isEmpty()
                 ? LockingClauses.addTo(
                         statement,
                         locks,

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session, as they change with its transactions. For the session's thread only. */
@@ -18,6 +19,7 @@ public final class SessionSettings {
 
     private final SettingValues defaults;
     private final RequestScope requestScope;
+    private Consumer<String> roleCheck = _ -> {};
     private SettingValues committed;
     private SettingValues session;
     private SettingValues current;
@@ -61,6 +63,11 @@ public final class SessionSettings {
         this.current = defaults;
     }
 
+    /** {@code check} throws unless the session may assume the role that it is passed. */
+    public void setRoleCheck(Consumer<String> check) {
+        roleCheck = check;
+    }
+
     public SettingValues getValues() {
         return current;
     }
@@ -77,11 +84,8 @@ public final class SessionSettings {
             return;
         }
         Setting.getParser(key);
-        if (key.equals(Setting.ROLE.getKey())
-                && value != null
-                && !value.equals("none")
-                && !value.equals(getValue(Setting.SESSION_AUTHORIZATION.getKey()))) {
-            throw SqlException.createUnsupported("SET ROLE to another user");
+        if (key.equals(Setting.ROLE.getKey()) && value != null && !value.equals(Setting.ROLE.getDefaultValue())) {
+            roleCheck.accept(value);
         }
         Setting.checkSessionScope(key);
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
@@ -106,10 +110,14 @@ public final class SessionSettings {
         current = retainAccessMode(changed, position);
     }
 
+    /** As in PostgreSQL, the role stays. */
     public void resetAll(TransactionPosition position) {
+        String roleKey = Setting.ROLE.getKey();
         requestScope.assignId("", false, position);
-        session = defaults;
-        current = retainAccessMode(defaults, position);
+        boolean hadLocalValues = hasLocalValues();
+        session = defaults.withValue(roleKey, session.assigned().get(roleKey));
+        current = retainAccessMode(
+                hadLocalValues ? session.withValue(roleKey, current.assigned().get(roleKey)) : session, position);
     }
 
     /** Returns {@code changed} with the access mode of the open transaction, which no default affects once it is fixed. */

@@ -67,8 +67,9 @@ public enum Setting {
             "synchronous_commit",
             "on",
             SettingParsers.createFixedList("on", "on", "off", "local", "remote_write", "remote_apply")),
-    /** {@link SessionSettings} accepts only the session's own user. */
     ROLE("role", "none", UnaryOperator.identity()),
+    /** It derives from {@link #ROLE} and {@link #SESSION_AUTHORIZATION}. */
+    CURRENT_USER("tidemark.current_user", "", null),
 
     // A dump sets these. No value has anything to affect, or only the default is accepted.
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", SettingParsers.createChoice("heap")),

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettingValues(
         Map<String, String> assigned,
+        String currentUserName,
         String applicationName,
         String zoneName,
         ZoneId zone,
@@ -39,6 +40,7 @@ public record SettingValues(
         int replicaIndex = Integer.parseInt(getValue(assigned, Setting.READ_REPLICA));
         return new SettingValues(
                 Map.copyOf(assigned),
+                getValue(assigned, Setting.CURRENT_USER),
                 getValue(assigned, Setting.APPLICATION_NAME),
                 getValue(assigned, Setting.TIME_ZONE),
                 TimeZones.getZone(getValue(assigned, Setting.TIME_ZONE)),
@@ -78,6 +80,12 @@ public record SettingValues(
         String value = assigned.get(setting.getKey());
         if (value != null) {
             return value;
+        }
+        if (setting == Setting.CURRENT_USER) {
+            String roleName = getValue(assigned, Setting.ROLE);
+            return roleName.equals(Setting.ROLE.getDefaultValue())
+                    ? getValue(assigned, Setting.SESSION_AUTHORIZATION)
+                    : roleName;
         }
         return setting == Setting.TRANSACTION_READ_ONLY
                 ? getValue(assigned, Setting.DEFAULT_TRANSACTION_READ_ONLY)

@@ -80,7 +80,8 @@ final class PipelineSimulation {
                 catalog.retiredNames(),
                 catalog.clusterVersion(),
                 catalog.publications(),
-                catalog.sequences());
+                catalog.sequences(),
+                catalog.privileges());
         cluster.call(
                         SequencerProtocol.SUBMIT,
                         new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),

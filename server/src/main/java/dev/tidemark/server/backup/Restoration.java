@@ -117,6 +117,7 @@ final class Restoration {
         return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
                 .withPublications(saved.getPublications())
                 .withSequences(saved.sequences())
+                .withPrivileges(RestoredUsers.mergePrivileges(saved, current))
                 .withNextVersion()
                 .withUsersAndSettings(
                         RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),

@@ -1,12 +1,19 @@
 package dev.tidemark.server.backup;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tidemark.gateway.GatewayOptions;
 import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.server.support.OperatorException;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Combines the users and settings of a backup with those of the new cluster. What a statement has defined there takes precedence. */
 final class RestoredUsers {
@@ -33,6 +40,20 @@ final class RestoredUsers {
                     "no administrator could log in after the restore; first run CREATE USER ... PASSWORD ... ADMINISTRATOR on the new cluster");
         }
         return merged;
+    }
+
+    /** Grants follow names. Whether a user may log in, and whose member it is, comes from the new cluster if that has the user. */
+    static Privileges mergePrivileges(Catalog saved, Catalog current) {
+        Predicate<String> isOnlySaved = name -> !current.users().containsKey(name);
+        Map<String, Set<String>> parents =
+                new TreeMap<>(Maps.filterKeys(saved.getPrivileges().parentsByMember(), isOnlySaved::test));
+        parents.putAll(current.getPrivileges().parentsByMember());
+        return new Privileges(
+                saved.getPrivileges().grants(),
+                parents,
+                new TreeSet<>(Sets.union(
+                        Sets.filter(saved.getPrivileges().noLoginNames(), isOnlySaved::test),
+                        current.getPrivileges().noLoginNames())));
     }
 
     static Map<String, String> mergeSettings(Map<String, String> saved, Map<String, String> current) {

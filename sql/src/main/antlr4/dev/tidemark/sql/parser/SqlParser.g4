@@ -66,6 +66,9 @@ definition
     | CREATE (USER | ROLE) identifier WITH? userOption*                               # createUser
     | ALTER (USER | ROLE) identifier (SET settingAssignment | RESET qualifiedName | WITH? userOption+)  # alterUser
     | DROP (USER | ROLE) ifExists? identifier                                         # dropUser
+    | (GRANT privilegeList ON grantTarget TO | REVOKE privilegeList ON grantTarget FROM)
+        identifier (',' identifier)* (CASCADE | RESTRICT)?                            # grantPrivileges
+    | (GRANT privilegeList TO | REVOKE privilegeList FROM) identifier (',' identifier)*  # grantRoles
     | ALTER SYSTEM (SET settingAssignment | RESET qualifiedName)                      # alterSystem
     | publicationStatement                                                            # publicationDefinition
     ;
@@ -78,6 +81,12 @@ publicationStatement
 publishedTables: TABLE publishedTable (',' TABLE? publishedTable)*;
 publishedTable: ONLY? qualifiedName nameList? where?;
 
+privilegeList: ALL PRIVILEGES? | privilege (',' privilege)*;
+privilege: SELECT | identifier;
+grantTarget
+    : (TABLE | SEQUENCE)? qualifiedName (',' qualifiedName)*
+    | (ALL (TABLES | SEQUENCES) IN SCHEMA | SCHEMA | DATABASE) identifier
+    ;
 indexItem: expression operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST))?;
 tableElement: tableConstraint | columnDefinition;
 columnDefinition: identifier typeName columnConstraint*;
@@ -126,7 +135,7 @@ alteration
     | RENAME CONSTRAINT oldName=identifier TO newName=identifier                      # renameConstraint
     | RENAME (COLUMN? column=identifier)? TO newName=identifier                       # rename
     ;
-userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | LOGIN
+userOption: ENCRYPTED? PASSWORD (STRING | NULL) | READ (ONLY | WRITE) | ADMINISTRATOR | SUPERUSER | RESTRICTED | login=(LOGIN | NOLOGIN)
     | replication=(REPLICATION | NOREPLICATION);
 ifExists: IF EXISTS;
 ifNotExists: IF NOT EXISTS;
@@ -294,4 +303,5 @@ unreservedKeyword
     | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
     | NOREPLICATION | PUBLICATION | REPLICA | REPLICATION | SNAPSHOT | TABLES
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL | OWNED | OWNER | SEQUENCE
+    | DATABASE | GRANT | NOLOGIN | PRIVILEGES | RESTRICTED | REVOKE | SCHEMA | SEQUENCES
     ;

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
@@ -22,6 +23,7 @@ import dev.tidemark.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +54,7 @@ public final class BindContext {
 
     private final VolatileCalls volatileCalls = new VolatileCalls();
     private final SessionCalls sessionCalls = new SessionCalls();
+    private final Map<Integer, Set<Privilege>> privileges = new TreeMap<>();
     private final WriteParts writeParts = new WriteParts(this);
     private final RowOrders rowOrders = new RowOrders(planning);
 
@@ -127,6 +130,23 @@ public final class BindContext {
     void noteScan(Relation.Scan scan) {
         dependencyIds.add(scan.table().id());
         namedScans.add(scan);
+    }
+
+    /** Records that the statement needs {@code privilege} on the relation {@code relationId}. */
+    public void requirePrivilege(int relationId, Privilege privilege) {
+        privileges
+                .computeIfAbsent(relationId, _ -> EnumSet.noneOf(Privilege.class))
+                .add(privilege);
+    }
+
+    /** Returns those privileges by relation id. A write needs SELECT on its table if it names a column other than to assign it. */
+    public Map<Integer, Set<Privilege>> collectPrivileges() {
+        getNamedColumns().forEach((id, positions) -> {
+            if (!positions.isEmpty()) {
+                requirePrivilege(id, Privilege.SELECT);
+            }
+        });
+        return privileges;
     }
 
     public LockedQueries getLockedQueries() {

@@ -3,6 +3,7 @@ package dev.tidemark.sql.binder;
 import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -127,6 +128,7 @@ final class FromBinder {
                         "reading the view " + view.name() + ", which calls a function with side effects,");
             }
             context.getDependencyIds().add(view.id());
+            context.requirePrivilege(view.id(), Privilege.SELECT);
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
             return new Source(
                     context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation())),
@@ -137,6 +139,7 @@ final class FromBinder {
         TableDefinition table = RelationNames.getTable(context.getCatalog(), name);
         Relation.Scan scan = planning.createScan(table);
         context.noteScan(scan);
+        context.requirePrivilege(table.id(), Privilege.SELECT);
         List<Scope.Field> fields = Scope.createFields(name.name(), table, scan.columns());
         context.getSchemaTracker().noteTable(table.id(), fields);
         return new Source(scan, fields);

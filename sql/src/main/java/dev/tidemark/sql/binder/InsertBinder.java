@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -36,6 +37,7 @@ final class InsertBinder {
         this.outer = outer;
         target = new WriteTarget(context, node, outer);
         table = target.getTable();
+        target.requirePrivilege(Privilege.INSERT);
         defaultBinder = target.createBinder("DEFAULT expressions", List.of());
     }
 
@@ -73,6 +75,14 @@ final class InsertBinder {
 
     private BoundWrite bindProposedRows(DataStatement.Insert insert, Relation rows) {
         Projection proposed = completeRows(rows);
+        if (insert.onConflict() instanceof DataStatement.OnConflict conflict) {
+            if (!conflict.columnNames().isEmpty() || conflict.constraintName() != null) {
+                target.requirePrivilege(Privilege.SELECT);
+            }
+            if (!conflict.assignments().isEmpty()) {
+                target.requirePrivilege(Privilege.UPDATE);
+            }
+        }
         return insert.onConflict() == null
                 ? finishInsert(proposed)
                 : new ConflictBinder(context, target, insert.onConflict()).bindConflicts(proposed);

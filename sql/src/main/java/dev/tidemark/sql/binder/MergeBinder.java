@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -58,6 +59,12 @@ final class MergeBinder {
         this.context = context;
         planning = context.getPlanning();
         target = new WriteTarget(context, merge.target(), outer);
+        target.requirePrivilege(Privilege.SELECT);
+        for (DataStatement.MergeClause clause : merge.clauses()) {
+            if (clause.action() != MergeAction.NOTHING) {
+                target.requirePrivilege(Privilege.valueOf(clause.action().name()));
+            }
+        }
         table = target.getTable();
         clauses = merge.clauses();
         scan = planning.createScan(table);

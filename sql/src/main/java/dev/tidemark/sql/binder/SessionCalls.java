@@ -3,6 +3,8 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Privilege;
+import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -69,12 +71,14 @@ public final class SessionCalls {
     }
 
     /** Returns {@code value}, which the statement has bound and writes, with a column of {@code deferred} for each call of {@code nextval}. */
-    Expression expandSequenceCalls(Expression value, Catalog catalog, DeferredColumns deferred) {
+    Expression expandSequenceCalls(Expression value, BindContext context, DeferredColumns deferred) {
         if (callCount == 0) {
             return value;
         }
-        callCount -= countSequenceCalls(value);
-        return expandStoredCalls(value, catalog, deferred);
+        List<Row> relations = listSequences(value);
+        callCount -= relations.size();
+        relations.forEach(relation -> context.requirePrivilege((int) relation.getLong(0), Privilege.USAGE));
+        return expandStoredCalls(value, context.getCatalog(), deferred);
     }
 
     /** As {@link #expandSequenceCalls}, for a default. */
@@ -88,15 +92,12 @@ public final class SessionCalls {
 
     /** Accepts the calls of {@code nextval} in the default {@code value}, and returns their number. */
     int acceptStoredCalls(Expression value, Catalog catalog) {
-        Expressions.visitNodes(value, node -> {
-            if (SequenceFunctions.findSequence(node) instanceof Row relation) {
-                var _ = Sequences.getSequence(catalog, relation);
-            }
-        });
-        int count = countSequenceCalls(value);
-        callCount -= count;
+        List<SequenceDefinition> sequences = listSequences(value).stream()
+                .map(relation -> Sequences.getSequence(catalog, relation))
+                .toList();
+        callCount -= sequences.size();
         checkNoCallRemains();
-        return count;
+        return sequences.size();
     }
 
     /** Returns the result of {@code binding}, which must expand each of its calls. A write in WITH is bound within another statement. */
@@ -119,11 +120,14 @@ public final class SessionCalls {
         }
     }
 
-    private static int countSequenceCalls(Expression value) {
-        return (SequenceFunctions.findSequence(value) != null ? 1 : 0)
-                + Expressions.getChildren(value).stream()
-                        .mapToInt(SessionCalls::countSequenceCalls)
-                        .sum();
+    private static List<Row> listSequences(Expression value) {
+        List<Row> relations = new ArrayList<>();
+        Expressions.visitNodes(value, node -> {
+            if (SequenceFunctions.findSequence(node) instanceof Row relation) {
+                relations.add(relation);
+            }
+        });
+        return relations;
     }
 
     private static boolean hasCall(List<Expression> expressions) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
@@ -55,6 +56,7 @@ final class UpdateBinder {
     }
 
     BoundWrite bindUpdate(List<DataStatement.Assignment> assignments) {
+        target.requirePrivilege(Privilege.UPDATE);
         target.inferReturningTypes(scan.columns(), others.fields());
         Map<Integer, Expression> assigned =
                 target.bindAssignments(assignments, target.createBinder("UPDATE", fields, getRowIdentity()));
@@ -75,6 +77,7 @@ final class UpdateBinder {
     }
 
     BoundWrite bindDelete() {
+        target.requirePrivilege(Privilege.DELETE);
         return target.finishWrite(matches, WriteTarget.RowVersion.of(scan.columns()), null, others.fields());
     }
 }

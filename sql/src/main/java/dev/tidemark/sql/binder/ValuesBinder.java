@@ -37,9 +37,7 @@ final class ValuesBinder {
 
     /** See {@link SessionCalls#expandSequenceCalls}. */
     Expression expandSequenceCalls(Expression value) {
-        return binder.getContext()
-                .getSessionCalls()
-                .expandSequenceCalls(value, binder.getContext().getCatalog(), deferred);
+        return binder.getContext().getSessionCalls().expandSequenceCalls(value, binder.getContext(), deferred);
     }
 
     /** All {@code rows} have the same types. If one has a subquery, the result is a union of single rows. */

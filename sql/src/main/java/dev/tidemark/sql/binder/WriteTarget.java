@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -57,6 +58,13 @@ final class WriteTarget {
         }
         table = RelationNames.getTable(context.getCatalog(), node.table());
         deferred = new DeferredColumns(context);
+        if (hasReturningClause()) {
+            requirePrivilege(Privilege.SELECT);
+        }
+    }
+
+    void requirePrivilege(Privilege privilege) {
+        context.requirePrivilege(table.id(), privilege);
     }
 
     TableDefinition getTable() {
@@ -195,7 +203,7 @@ final class WriteTarget {
 
     /** See {@link SessionCalls#expandSequenceCalls}. */
     Expression expandSequenceCalls(Expression value) {
-        return context.getSessionCalls().expandSequenceCalls(value, context.getCatalog(), deferred);
+        return context.getSessionCalls().expandSequenceCalls(value, context, deferred);
     }
 
     /** Returns {@code relation} with a column for each of {@code values}. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion the number of the {@link ClusterVersion}. A change of the catalog raises it, so every plan and commit has one.
  * @param publications null instead of {@link Publications#NONE}
  * @param sequences by id, without those that their columns describe. {@link Sequences} knows all.
+ * @param privileges null instead of {@link Privileges#NONE}
  */
 public record Catalog(
         long version,
@@ -33,7 +34,8 @@ public record Catalog(
         Map<RetiredNames.Name, Long> retiredNames,
         @Since(ClusterVersion.V0_5) int clusterVersion,
         @Since(ClusterVersion.V0_5) @Nullable Publications publications,
-        @Since(ClusterVersion.V0_5) Map<Integer, SequenceDefinition> sequences) {
+        @Since(ClusterVersion.V0_5) Map<Integer, SequenceDefinition> sequences,
+        @Since(ClusterVersion.V0_5) @Nullable Privileges privileges) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -54,6 +56,7 @@ public record Catalog(
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
         publications = Publications.NONE.equals(publications) ? null : publications;
         sequences = Objects.requireNonNullElse(sequences, Map.of());
+        privileges = Privileges.NONE.equals(privileges) ? null : privileges;
         if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
             tables = new TreeMap<>(tables);
             tables.put(SystemTables.EXPIRING_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES);
@@ -68,12 +71,22 @@ public record Catalog(
             Map<Integer, ViewDefinition> views,
             Map<String, UserDefinition> users,
             Map<String, String> settings) {
-        this(version, nextId, tables, views, users, settings, Map.of(), 0, null, Map.of());
+        this(version, nextId, tables, views, users, settings, Map.of(), 0, null, Map.of(), null);
     }
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
         return new Catalog(
-                version, nextId, tables, views, users, settings, names, clusterVersion, publications, sequences);
+                version,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                names,
+                clusterVersion,
+                publications,
+                sequences,
+                privileges);
     }
 
     public Catalog withNextVersion() {
@@ -87,7 +100,8 @@ public record Catalog(
                 retiredNames,
                 clusterVersion,
                 publications,
-                sequences);
+                sequences,
+                privileges);
     }
 
     public Catalog withVersion(long newVersion) {
@@ -101,7 +115,8 @@ public record Catalog(
                 retiredNames,
                 clusterVersion,
                 publications,
-                sequences);
+                sequences,
+                privileges);
     }
 
     /** Returns this catalog with a version that no other catalog of this process has, so that caches tell their plans apart. */
@@ -116,7 +131,17 @@ public record Catalog(
 
     public Catalog withClusterVersion(int number) {
         return new Catalog(
-                version, nextId, tables, views, users, settings, retiredNames, number, publications, sequences);
+                version,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                number,
+                publications,
+                sequences,
+                privileges);
     }
 
     /** Returns this catalog with other relations, whose ids are below {@code newNextId}. */
@@ -132,7 +157,8 @@ public record Catalog(
                 Map.of(),
                 clusterVersion,
                 publications,
-                sequences);
+                sequences,
+                privileges);
     }
 
     public Catalog withUsersAndSettings(Map<String, UserDefinition> newUsers, Map<String, String> newSettings) {
@@ -146,7 +172,8 @@ public record Catalog(
                 Map.of(),
                 clusterVersion,
                 publications,
-                sequences);
+                sequences,
+                privileges);
     }
 
     public Catalog withSequences(Map<Integer, SequenceDefinition> newSequences) {
@@ -160,7 +187,27 @@ public record Catalog(
                 retiredNames,
                 clusterVersion,
                 publications,
-                newSequences);
+                newSequences,
+                privileges);
+    }
+
+    public Privileges getPrivileges() {
+        return Objects.requireNonNullElse(privileges, Privileges.NONE);
+    }
+
+    public Catalog withPrivileges(Privileges newPrivileges) {
+        return new Catalog(
+                version,
+                nextId,
+                tables,
+                views,
+                users,
+                settings,
+                retiredNames,
+                clusterVersion,
+                publications,
+                sequences,
+                newPrivileges);
     }
 
     public Publications getPublications() {
@@ -178,7 +225,8 @@ public record Catalog(
                 retiredNames,
                 clusterVersion,
                 newPublications,
-                sequences);
+                sequences,
+                privileges);
     }
 
     /** Returns whether every node supports what {@code required} has introduced, and always will. */

@@ -25,8 +25,9 @@ public record UserDefinition(
         boolean passwordAssigned,
         boolean initialPasswordConfirmed,
         @Since(ClusterVersion.V0_5) boolean hasReplication) {
-    /** What a user may do. Each role includes those before it. */
+    /** What a user may do without a grant. Each role includes those before it. */
     public enum Role {
+        RESTRICTED,
         READ_ONLY,
         READ_WRITE,
         ADMINISTRATOR

@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -36,6 +37,7 @@ final class CatalogEditor {
     private final Map<String, String> settings;
     private final List<SqlError> notices = new ArrayList<>();
     private Publications publications;
+    private Privileges privileges;
     private int nextId;
 
     /** A name in the namespace that tables, views and indexes share. {@code ownerId} is the id of the table or view. */
@@ -49,6 +51,7 @@ final class CatalogEditor {
         users = new TreeMap<>(original.users());
         settings = new TreeMap<>(original.settings());
         publications = original.getPublications();
+        privileges = original.getPrivileges();
         nextId = original.nextId();
     }
 
@@ -68,7 +71,8 @@ final class CatalogEditor {
                 Map.of(),
                 original.clusterVersion(),
                 publications,
-                Collections.unmodifiableMap(new TreeMap<>(sequences)));
+                Collections.unmodifiableMap(new TreeMap<>(sequences)),
+                privileges);
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
@@ -107,6 +111,14 @@ final class CatalogEditor {
 
     Map<String, String> getSettings() {
         return settings;
+    }
+
+    Privileges getPrivileges() {
+        return privileges;
+    }
+
+    void setPrivileges(Privileges newPrivileges) {
+        privileges = newPrivileges;
     }
 
     Publications getPublications() {

@@ -80,7 +80,9 @@ public final class DdlPlanner {
                     ? result
                     : new DdlStep.Result(
                             MaterializedViews.reconcileStorage(
-                                    StoredLiterals.resolveLiterals(catalog, result.catalog(), context), context),
+                                    StoredLiterals.resolveLiterals(
+                                            catalog, GrantEditor.removeStaleGrants(result.catalog()), context),
+                                    context),
                             result.writes(),
                             result.notices(),
                             result.undo(),
@@ -98,6 +100,7 @@ public final class DdlPlanner {
                                 .apply(catalog, execution)),
                         Map.of(),
                         false);
+            case Definition.GrantPrivileges grant -> planStep((editor, _) -> GrantEditor.applyGrant(editor, grant));
             case Definition.CreateSequence create ->
                 planStep((editor, _) -> new SequenceEditor(editor).createSequence(create));
             case Definition.AlterSequence alter ->

@@ -18,15 +18,7 @@ public final class RelationChecks {
     public static void checkRelations(Catalog catalog, SessionCommand.CheckRelations command) {
         CatalogEditor editor = new CatalogEditor(catalog);
         for (QualifiedName name : command.relations()) {
-            CatalogEditor.NamedRelation relation =
-                    name.canResolveIn(QualifiedName.PUBLIC_SCHEMA) ? editor.findRelation(name.name()) : null;
-            if (relation == null
-                    && new SequenceEditor(editor).findByName(name) instanceof SequenceDefinition sequence) {
-                relation = new CatalogEditor.NamedRelation(Definition.ObjectKind.SEQUENCE, sequence.id());
-            }
-            if (relation == null) {
-                throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
-            }
+            CatalogEditor.NamedRelation relation = getRelation(editor, name);
             if (command.kind() != null && command.kind() != relation.kind()) {
                 // PostgreSQL reports REFRESH of a table as unsupported.
                 boolean isRefreshOfTable = command.kind() == Definition.ObjectKind.MATERIALIZED_VIEW
@@ -42,6 +34,18 @@ public final class RelationChecks {
                         "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
             }
         }
+    }
+
+    static CatalogEditor.NamedRelation getRelation(CatalogEditor editor, QualifiedName name) {
+        CatalogEditor.NamedRelation relation =
+                name.canResolveIn(QualifiedName.PUBLIC_SCHEMA) ? editor.findRelation(name.name()) : null;
+        if (relation == null && new SequenceEditor(editor).findByName(name) instanceof SequenceDefinition sequence) {
+            relation = new CatalogEditor.NamedRelation(Definition.ObjectKind.SEQUENCE, sequence.id());
+        }
+        if (relation == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+        }
+        return relation;
     }
 
     private static boolean hasColumn(Catalog catalog, int relationId, String name) {

@@ -2,6 +2,7 @@ package dev.tidemark.sql.ddl;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.Map;
@@ -27,6 +28,9 @@ final class UserEditor {
                 if (users.containsKey(create.name())) {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists");
                 }
+                if (create.name().equals(Privileges.PUBLIC) || create.name().equals("none")) {
+                    throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
+                }
                 applyOptions(
                         new UserDefinition(
                                 create.name(),
@@ -41,12 +45,18 @@ final class UserEditor {
             }
             case Definition.AlterUser alter -> applyOptions(getUser(alter.name()), alter.options(), passwordEncoder);
             case Definition.DropUser drop -> {
-                if (users.remove(drop.name()) == null) {
+                if (users.remove(drop.name()) != null) {
+                    catalog.setPrivileges(catalog.getPrivileges().withoutUser(drop.name()));
+                } else {
                     catalog.reportConflict(
                             drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingUser(drop.name()));
                 }
             }
             case Definition.SetSettingDefault set -> setDefault(set);
+            case Definition.GrantRoles grant ->
+                grant.roleNames()
+                        .forEach(roleName -> grant.memberNames()
+                                .forEach(memberName -> setMembership(memberName, roleName, grant.isGranted())));
         }
         if (hadAdministrator && !hasAdministrator()) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot remove the last administrator");
@@ -64,7 +74,25 @@ final class UserEditor {
             changed = changed.withPassword(
                     password == null || password.isEmpty() ? null : passwordEncoder.apply(password));
         }
+        if (options.mayLogIn() != null) {
+            catalog.setPrivileges(catalog.getPrivileges().withLogin(user.name(), options.mayLogIn()));
+        }
+        if (changed.role() == UserDefinition.Role.ADMINISTRATOR
+                && catalog.getPrivileges().noLoginNames().contains(user.name())) {
+            throw SqlException.createUnsupported("an administrator with NOLOGIN");
+        }
         users.put(user.name(), changed);
+    }
+
+    private void setMembership(String memberName, String roleName, boolean isMember) {
+        Privileges privileges = catalog.getPrivileges()
+                .withMembership(getUser(memberName).name(), getUser(roleName).name(), isMember);
+        if (isMember && catalog.getPrivileges().collectRoleNames(roleName).contains(memberName)) {
+            throw new SqlException(
+                    SqlState.INVALID_GRANT_OPERATION,
+                    "role \"" + roleName + "\" is a member of role \"" + memberName + "\"");
+        }
+        catalog.setPrivileges(privileges);
     }
 
     private void setDefault(Definition.SetSettingDefault set) {
@@ -95,7 +123,7 @@ final class UserEditor {
         return users.values().stream().anyMatch(user -> user.role() == UserDefinition.Role.ADMINISTRATOR);
     }
 
-    private static String describeMissingUser(String name) {
+    static String describeMissingUser(String name) {
         return "role \"" + name + "\" does not exist";
     }
 }

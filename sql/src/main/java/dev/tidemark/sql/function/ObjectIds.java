@@ -95,7 +95,7 @@ public final class ObjectIds {
     }
 
     /** Returns the quoted names of the relations by OID. */
-    static Map<Long, String> listRelationNames(Catalog catalog) {
+    public static Map<Long, String> listRelationNames(Catalog catalog) {
         Map<Long, String> names = new TreeMap<>(SYSTEM_RELATION_NAMES);
         for (TableDefinition table : catalog.tables().values()) {
             if (table.kind() == TableKind.BASE) {

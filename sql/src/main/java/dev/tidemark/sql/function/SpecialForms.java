@@ -58,8 +58,9 @@ final class SpecialForms {
             case "localtimestamp" -> Casts.createCast(Intrinsics.NOW, SqlType.TIMESTAMP, CastContext.EXPLICIT);
             case "localtime" -> Casts.createCast(Intrinsics.NOW, SqlType.of(TypeKind.TIME), CastContext.EXPLICIT);
             case "current_date" -> Casts.createCast(Intrinsics.NOW, SqlType.DATE, CastContext.EXPLICIT);
-            case "current_user", "session_user", "current_role", "user" ->
-                Intrinsics.createRelabeling(Intrinsics.createSetting("session_authorization"), NAME);
+            case "current_user", "current_role", "user" ->
+                Intrinsics.createRelabeling(Intrinsics.createSetting("tidemark.current_user"), NAME);
+            case "session_user" -> Intrinsics.createRelabeling(Intrinsics.createSetting("session_authorization"), NAME);
             case "pg_backend_pid" ->
                 Casts.createCast(Intrinsics.createSetting("tidemark.backend_pid"), SqlType.INT4, CastContext.EXPLICIT);
             default -> null;

@@ -84,6 +84,8 @@ final class DefinitionBuilder {
             case Definition.CreateUser _ -> "CREATE ROLE";
             case Definition.AlterUser _ -> "ALTER ROLE";
             case Definition.DropUser _ -> "DROP ROLE";
+            case Definition.GrantPrivileges grant -> grant.isGranted() ? "GRANT" : "REVOKE";
+            case Definition.GrantRoles grant -> grant.isGranted() ? "GRANT ROLE" : "REVOKE ROLE";
             case Definition.SetSettingDefault set -> set.userName() == null ? "ALTER SYSTEM" : "ALTER ROLE";
         };
         if (expressions.getParameterCount() > 0) {
@@ -137,14 +139,18 @@ final class DefinitionBuilder {
                         Tokens.getQualifiedName(rename.qualifiedName()),
                         rename.ifExists() != null,
                         Tokens.getName(rename.identifier()));
+            case SqlParser.GrantPrivilegesContext grant -> GrantBuilder.buildPrivilegeGrant(grant);
+            case SqlParser.GrantRolesContext grant -> GrantBuilder.buildRoleGrant(grant);
             case CreateUserContext create ->
-                new Definition.CreateUser(Tokens.getName(create.identifier()), buildUserOptions(create.userOption()));
+                new Definition.CreateUser(
+                        Tokens.getName(create.identifier()),
+                        buildUserOptions(create.userOption(), create.ROLE() != null));
             case AlterUserContext alter ->
                 alter.userOption().isEmpty()
                         ? buildSettingDefault(
                                 Tokens.getName(alter.identifier()), alter.settingAssignment(), alter.qualifiedName())
                         : new Definition.AlterUser(
-                                Tokens.getName(alter.identifier()), buildUserOptions(alter.userOption()));
+                                Tokens.getName(alter.identifier()), buildUserOptions(alter.userOption(), false));
             case DropUserContext drop ->
                 new Definition.DropUser(Tokens.getName(drop.identifier()), drop.ifExists() != null);
             case AlterSystemContext alter ->
@@ -350,7 +356,9 @@ final class DefinitionBuilder {
         return node instanceof ExpressionNode.Collate collate ? collate.operand() : node;
     }
 
-    private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options) {
+    /** As in PostgreSQL, CREATE ROLE gives neither privileges nor a login, unless it names a role. */
+    private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options, boolean createsRole) {
+        List<Boolean> logins = new ArrayList<>();
         List<UserDefinition.Role> roles = new ArrayList<>();
         List<@Nullable String> passwords = new ArrayList<>();
         List<Boolean> replications = new ArrayList<>();
@@ -364,18 +372,28 @@ final class DefinitionBuilder {
                 roles.add(option.ONLY() != null ? UserDefinition.Role.READ_ONLY : UserDefinition.Role.READ_WRITE);
             } else if (option.replication != null) {
                 replications.add(option.REPLICATION() != null);
-            } else if (option.LOGIN() == null) {
-                roles.add(UserDefinition.Role.ADMINISTRATOR);
+            } else if (option.login != null) {
+                logins.add(option.LOGIN() != null);
+            } else {
+                roles.add(
+                        option.RESTRICTED() != null
+                                ? UserDefinition.Role.RESTRICTED
+                                : UserDefinition.Role.ADMINISTRATOR);
             }
         }
-        if (roles.size() > 1 || passwords.size() > 1 || replications.size() > 1) {
+        if (roles.size() > 1 || passwords.size() > 1 || replications.size() > 1 || logins.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        if (createsRole && roles.isEmpty()) {
+            roles.add(UserDefinition.Role.RESTRICTED);
+            logins.add(false);
         }
         return new Definition.UserOptions(
                 roles.isEmpty() ? null : roles.getFirst(),
                 !passwords.isEmpty(),
                 passwords.isEmpty() ? null : passwords.getFirst(),
-                replications.isEmpty() ? null : replications.getFirst());
+                replications.isEmpty() ? null : replications.getFirst(),
+                logins.isEmpty() ? null : logins.getFirst());
     }
 
     private static Definition buildSettingDefault(

@@ -292,7 +292,7 @@ final class ExpressionBuilder {
     private static ExpressionNode buildContextValue(ContextValueContext context) {
         ExpressionNode call = createCall(
                 switch (context.name.getType()) {
-                    case SqlLexer.USER, SqlLexer.CURRENT_ROLE, SqlLexer.SESSION_USER -> "current_user";
+                    case SqlLexer.USER, SqlLexer.CURRENT_ROLE -> "current_user";
                     case SqlLexer.CURRENT_CATALOG -> "current_database";
                     default -> Tokens.getName(context);
                 },

@@ -16,9 +16,9 @@ final class UnsupportedSyntax {
     private static final int CONTEXT_TOKEN_COUNT = 3;
 
     private static final Pattern STATEMENT = Pattern.compile(
-            "(?:CALL|CREATE UNLOGGED SEQUENCE|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|GRANT|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
+            "(?:CALL|CREATE UNLOGGED SEQUENCE|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
                     + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED |SEQUENCE )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
-                    + "|REINDEX|REVOKE|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
+                    + "|REINDEX|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
                     + "|SET (?:LOCAL |SESSION )?(?:SCHEMA|SESSION AUTHORIZATION|XML OPTION|NAMES)"
                     + "|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW|TABLE ALL|(?:USER|ROLE) (?:ALL|CURRENT_USER|CURRENT_ROLE|SESSION_USER))"
                     + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:UNLOGGED )?(?:ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONSTRAINT TRIGGER|CONVERSION"
@@ -107,6 +107,7 @@ TABLESPACE VALID""".split(" "));
 
     /** Clauses that are recognized only in one kind of statement. Each pattern matches its start and then, after a line break, the context. */
     private static final List<Feature> CLAUSES = List.of(
+            new Feature("^(GRANT|REVOKE).*\\n.*@\\S", "this form of GRANT or REVOKE"),
             new Feature(
                     "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED)\\b",
                     "this change of an IDENTITY column"),

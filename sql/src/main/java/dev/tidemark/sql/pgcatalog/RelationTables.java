@@ -39,12 +39,12 @@ final class RelationTables {
         return List.of(
                 defineTable(
                         "pg_class",
-                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, relreplident \"char\"",
+                        "oid oid, relname name, relnamespace oid, relkind \"char\", relam oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, relreplident \"char\", relacl _text",
                         """
                         relowner oid=10, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1,
                         reltoastrelid oid=0, relisshared bool=f, relpersistence "char"=p, relhasrules bool=f, relhassubclass bool=f,
                         relrowsecurity bool=f, relforcerowsecurity bool=f, relispopulated bool=t, relispartition bool=f,
-                        relacl _text, reloptions _text, relpartbound text""",
+                        reloptions _text, relpartbound text""",
                         catalog -> {
                             Set<Long> linkedOids = ForeignKeyColumns.collectTableOids(catalog);
                             return listAll.apply(catalog)
@@ -124,7 +124,8 @@ final class RelationTables {
                 relation.checks().size(),
                 !relation.indexes().isEmpty(),
                 hasTriggers,
-                catalog.getPublications().fullIdentityTableIds().contains((int) relation.oid()) ? "f" : "d");
+                catalog.getPublications().fullIdentityTableIds().contains((int) relation.oid()) ? "f" : "d",
+                PrivilegeTables.formatAccessList(catalog, relation.oid()));
     }
 
     private static Stream<@Nullable Object[]> describeColumns(

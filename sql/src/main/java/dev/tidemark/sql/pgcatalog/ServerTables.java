@@ -30,7 +30,6 @@ final class ServerTables {
     private static final String OWNER_NAME = "tidemark";
     private static final long FIRST_ROLE_OID = 3_000_000_000L;
     private static final String EMPTY_TABLES = """
-            pg_auth_members: roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool
             pg_collation: oid oid, collname name, collnamespace oid
             pg_description: objoid oid, classoid oid, objsubid int4, description text
             pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
@@ -77,9 +76,9 @@ final class ServerTables {
                         dattablespace oid=0, datcollate text=C, datctype text=C, datlocale text=C.UTF-8, daticulocale text, daticurules text, datacl _text""", _ -> Stream.<@Nullable Object[]>of(listValues())),
                 defineTable(
                         "pg_roles",
-                        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolreplication bool",
+                        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolreplication bool, rolcanlogin bool",
                         """
-                        rolinherit bool=t, rolcreatedb bool=f, rolcanlogin bool=t, rolconnlimit int4=-1, rolvaliduntil timestamptz, rolbypassrls bool=f""",
+                        rolinherit bool=t, rolcreatedb bool=f,  rolconnlimit int4=-1, rolvaliduntil timestamptz, rolbypassrls bool=f""",
                         ServerTables::describeRoles)));
         Splitter.on('\n')
                 .omitEmptyStrings()
@@ -131,7 +130,8 @@ final class ServerTables {
                     user.name(),
                     isAdministrator,
                     isAdministrator,
-                    user.mayUseSlots());
+                    user.mayUseSlots(),
+                    !catalog.getPrivileges().noLoginNames().contains(user.name()));
         });
     }
 }

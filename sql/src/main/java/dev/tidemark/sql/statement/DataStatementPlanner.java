@@ -1,5 +1,6 @@
 package dev.tidemark.sql.statement;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -11,6 +12,7 @@ import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.binder.SessionCalls;
 import dev.tidemark.sql.binder.WriteParts;
 import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -87,7 +89,16 @@ final class DataStatementPlanner {
                 context.dependsOnCatalog(),
                 locks,
                 callsSystemFunction,
-                statistics.listMissingProbes());
+                statistics.listMissingProbes(),
+                collectPrivileges(action));
+    }
+
+    private Map<Integer, Set<Privilege>> collectPrivileges(Action action) {
+        locks.forEach(
+                lock -> lock.targets().forEach(target -> context.requirePrivilege(target.tableId(), Privilege.UPDATE)));
+        return action instanceof Action.Truncate
+                ? Maps.toMap(context.collectPrivileges().keySet(), _ -> Set.of(Privilege.TRUNCATE))
+                : context.collectPrivileges();
     }
 
     /** Binds and plans the locking clauses of a statement that only reads. */

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.statement;
 
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.plan.Probe;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param locks what its locking clauses cover
  * @param callsSystemFunction whether it calls one, whose side effects no rollback undoes
  * @param probes what an execution can evaluate to get a better plan; empty if the plan is the best for any data
+ * @param privileges what its user needs, by relation id. A view reads, and a foreign key checks and cascades, without any.
  */
 public record PlannedStatement(
         Action action,
@@ -27,9 +29,10 @@ public record PlannedStatement(
         boolean dependsOnCatalog,
         List<LockPlan> locks,
         boolean callsSystemFunction,
-        List<Probe> probes) {
+        List<Probe> probes,
+        Map<Integer, Set<Privilege>> privileges) {
     /** Creates a statement that names no relation when it is planned. */
     public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
-        this(action, parameterTypes, columns, Map.of(), false, List.of(), false, List.of());
+        this(action, parameterTypes, columns, Map.of(), false, List.of(), false, List.of(), Map.of());
     }
 }

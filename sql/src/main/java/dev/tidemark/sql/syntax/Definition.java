@@ -2,6 +2,7 @@ package dev.tidemark.sql.syntax;
 
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ForeignKey;
+import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
@@ -86,12 +87,29 @@ public sealed interface Definition extends StatementNode {
         DROP
     }
 
+    /**
+     * GRANT or REVOKE on relations.
+     *
+     * @param privileges null for ALL
+     * @param names null for all tables and views, or all sequences
+     */
+    record GrantPrivileges(
+            boolean isGranted,
+            @Nullable Set<Privilege> privileges,
+            boolean isOnSequences,
+            @Nullable List<QualifiedName> names,
+            List<String> granteeNames)
+            implements Definition {}
+
     /** A statement that only an administrator may run. */
     sealed interface Administration extends Definition {}
 
     record CreateUser(String name, UserOptions options) implements Administration {}
 
     record AlterUser(String name, UserOptions options) implements Administration {}
+
+    /** Makes each of {@code memberNames} a member of each of {@code roleNames}, or ends that. */
+    record GrantRoles(boolean isGranted, List<String> roleNames, List<String> memberNames) implements Administration {}
 
     record DropUser(String name, boolean ifExists) implements Administration {}
 
@@ -106,7 +124,8 @@ public sealed interface Definition extends StatementNode {
             UserDefinition.@Nullable Role role,
             boolean setsPassword,
             @Nullable String password,
-            @Nullable Boolean replication) {
+            @Nullable Boolean replication,
+            @Nullable Boolean mayLogIn) {
         @Override
         public String toString() {
             return "UserOptions[role=" + role + "]";

@@ -43,12 +43,34 @@ CREATE FUNCTION pg_catalog.pg_get_function_arguments(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_relation_is_publishable(regclass) RETURN
     EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = $1::oid AND relkind = 'r' AND relnamespace = 2200);
 
--- Users are not members of each other, but an administrator has the privileges of all.
-CREATE FUNCTION pg_catalog.pg_has_role(name, oid, text) RETURN
-    (SELECT rolsuper OR oid = $2 FROM pg_catalog.pg_roles WHERE rolname = $1);
+CREATE FUNCTION pg_catalog.pg_has_role(name, name, text) RETURN
+    (SELECT rolsuper OR EXISTS (SELECT FROM pg_catalog.pg_inherited_role WHERE member = $1 AND rolname = $2) FROM pg_catalog.pg_roles WHERE rolname = $1);
+CREATE FUNCTION pg_catalog.pg_has_role(name, oid, text) RETURN pg_catalog.pg_has_role($1, pg_catalog.pg_get_userbyid($2), $3);
+CREATE FUNCTION pg_catalog.pg_has_role(name, text) RETURN pg_catalog.pg_has_role(current_user, $1, $2);
+CREATE FUNCTION pg_catalog.has_table_privilege(name, text, text) RETURN pg_catalog.has_table_privilege($1, $2::regclass::oid, $3);
+CREATE FUNCTION pg_catalog.has_table_privilege(name, oid, text) RETURN
+    EXISTS (SELECT FROM pg_catalog.pg_inherited_role WHERE member = $1 AND (writes_all OR reads_all AND $3 ILIKE '%select%'))
+    OR EXISTS (SELECT FROM pg_catalog.pg_grant g, pg_catalog.pg_inherited_role r
+        WHERE g.relid = $2 AND r.member = $1 AND g.grantee IN (r.rolname, 'public') AND strpos(upper($3), g.privilege) > 0);
+CREATE FUNCTION pg_catalog.has_table_privilege(text, text) RETURN pg_catalog.has_table_privilege(current_user, $1, $2);
+CREATE FUNCTION pg_catalog.has_table_privilege(oid, text) RETURN pg_catalog.has_table_privilege(current_user, $1, $2);
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+    SELECT r.oid AS roleid, m.oid AS member, 10::oid AS grantor, false AS admin_option, true AS inherit_option, true AS set_option
+    FROM pg_catalog.pg_inherited_role i JOIN pg_catalog.pg_roles r ON r.rolname = i.rolname JOIN pg_catalog.pg_roles m ON m.rolname = i.member
+    WHERE i.direct;
+
+CREATE VIEW information_schema.table_privileges AS
+    SELECT 'tidemark'::name AS grantor, CASE g.grantee WHEN 'public' THEN 'PUBLIC' ELSE g.grantee END::name AS grantee,
+        current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name, g.privilege AS privilege_type,
+        'NO' AS is_grantable, CASE g.privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+    FROM pg_catalog.pg_grant g JOIN pg_catalog.pg_class c ON c.oid = g.relid
+    WHERE c.relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
 
 CREATE VIEW pg_catalog.pg_user AS
-    SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles;
+    SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_tables AS
     SELECT 'public'::name AS schemaname, relname AS tablename, pg_catalog.pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,

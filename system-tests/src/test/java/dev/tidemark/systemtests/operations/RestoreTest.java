@@ -69,7 +69,8 @@ class RestoreTest {
                     "CREATE TABLE scans (id int PRIMARY KEY, previous_id int REFERENCES scans, barcode_id int REFERENCES barcodes ON DELETE CASCADE)",
                     "INSERT INTO scans VALUES (1, 2, 1), (2, 1, 1)",
                     "CREATE SEQUENCE scan_ids START 100 INCREMENT 10",
-                    "SELECT nextval('scan_ids')");
+                    "SELECT nextval('scan_ids')",
+                    "GRANT SELECT ON scans TO PUBLIC");
             source.runBackupCommand("create", directory.resolve("barcodes")).getSuccessfulOutput();
 
             executeAll(
@@ -166,6 +167,8 @@ class RestoreTest {
                     .isEqualTo("auditor, tidemark");
             assertState(target, "INSERT INTO barcodes (id, code_7) VALUES (0, 1)", "23505");
             assertState(target, "INSERT INTO scans VALUES (3, 4, NULL)", "23503");
+            assertThat(queryText(target, "SELECT relacl FROM pg_class WHERE relname = 'scans'"))
+                    .isEqualTo("{=r/tidemark}");
             assertThat(Long.parseLong(queryText(target, "SELECT nextval('scan_ids')")))
                     .isGreaterThanOrEqualTo(110);
             executeOnCluster(target, "DELETE FROM barcodes WHERE id = 1");
