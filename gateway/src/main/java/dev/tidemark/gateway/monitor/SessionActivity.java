@@ -13,6 +13,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
@@ -63,6 +64,7 @@ public final class SessionActivity {
     private volatile long uncommittedInputBytes = -1;
 
     private @Nullable Timeout timeout;
+    private @Nullable Supplier<CommitReport.Statistics> workSource;
 
     /** The sequences of the session's transactions that ended with 40003 and may still commit. For the session's thread only. */
     private final RangeSet<Long> unresolvedSequences = TreeRangeSet.create();
@@ -208,6 +210,16 @@ public final class SessionActivity {
         phase = newPhase;
     }
 
+    /** {@code source} returns the work of the pipeline's latest transaction since its previous call. */
+    public void setWorkSource(Supplier<CommitReport.Statistics> source) {
+        workSource = source;
+    }
+
+    /** Returns the work that no completed statement has been charged with yet. */
+    public CommitReport.Statistics takeWork() {
+        return workSource == null ? CommitReport.Statistics.NONE : workSource.get();
+    }
+
     /** It is the same for all statements, so that cursors and dataflows which outlive theirs observe only the current one. */
     public Cancellation getCancellation() {
         return cancellation;
@@ -223,6 +235,7 @@ public final class SessionActivity {
 
     public void endPipeline(boolean inTransactionBlock, String application) {
         applicationName = application;
+        workSource = null;
         phase = inTransactionBlock ? Phase.IDLE_IN_TRANSACTION : Phase.IDLE;
     }
 

@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Lists and interrupts the sessions of every gateway in the cluster. Any thread may call it. */
+/** Lists and interrupts the sessions of every gateway in the cluster, and gathers their statistics. Any thread may call it. */
 public final class SessionDirectory {
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
     private static final SqlError TERMINATED =
@@ -29,6 +29,10 @@ public final class SessionDirectory {
     private static final Endpoint<Interrupt, InterruptResult> INTERRUPT =
             Endpoint.of("gateway.interrupt", Lane.CONTROL, Interrupt.class, InterruptResult.class);
 
+    private static final Endpoint<StatisticsRequest, StatisticsList> STATISTICS =
+            Endpoint.of("gateway.statement-statistics", Lane.BULK, StatisticsRequest.class, StatisticsList.class);
+
+    private final StatementStatistics statistics = new StatementStatistics();
     private final SessionRegistry registry;
     private final Transport transport;
     private final Supplier<Topology> topology;
@@ -39,6 +43,12 @@ public final class SessionDirectory {
     /** The sessions of one gateway. */
     public record SessionList(List<SessionReport> sessions) {}
 
+    /** {@code userName} is null for all users. The gateway first forgets all totals if {@code resets}. */
+    public record StatisticsRequest(@Nullable String userName, boolean resets) {}
+
+    /** The statistics of one gateway. */
+    public record StatisticsList(List<StatementStatistics.Totals> statements) {}
+
     /** A request to interrupt one session. */
     public sealed interface Interrupt {
         /** A CancelRequest of the protocol. */
@@ -48,6 +58,10 @@ public final class SessionDirectory {
         /** {@code userName} is the user that the session must have, or null for any. */
         @Tag(0x287DADFE)
         record ById(String sessionId, @Nullable String userName, boolean terminate) implements Interrupt {}
+
+        /** As {@link ById}. */
+        @Tag(0x5C1E77A3)
+        record ByProcessId(int processId, @Nullable String userName, boolean terminate) implements Interrupt {}
     }
 
     /** Whether the request found a session to terminate or a statement to cancel. */
@@ -64,6 +78,29 @@ public final class SessionDirectory {
                 INTERRUPT,
                 request -> CompletableFuture.supplyAsync(
                         () -> interruptLocalSession(request), Thread::startVirtualThread));
+        transport.register(
+                STATISTICS,
+                request ->
+                        CompletableFuture.supplyAsync(() -> readLocalStatistics(request), Thread::startVirtualThread));
+    }
+
+    /** Returns the statistics of this gateway. */
+    public StatementStatistics getStatistics() {
+        return statistics;
+    }
+
+    /** Returns the statistics of the gateways that answer in time. */
+    public List<StatementStatistics.Totals> gatherStatistics(StatisticsRequest request, Cancellation cancellation) {
+        return callGateways(STATISTICS, request, _ -> true, cancellation).stream()
+                .flatMap(list -> list.statements().stream())
+                .toList();
+    }
+
+    private StatisticsList readLocalStatistics(StatisticsRequest request) {
+        if (request.resets()) {
+            statistics.clear();
+        }
+        return new StatisticsList(statistics.listTotals(registry.getNodeId(), request.userName()));
     }
 
     /** Returns the sessions of the gateways that answer in time. */
@@ -73,20 +110,19 @@ public final class SessionDirectory {
                 .toList();
     }
 
-    boolean interruptSession(Interrupt.ById request, Cancellation cancellation) {
-        return callGateways(
-                        INTERRUPT, request, nodeId -> SessionIds.isIssuedBy(request.sessionId(), nodeId), cancellation)
-                .stream()
+    public boolean interruptSession(Interrupt request, Cancellation cancellation) {
+        IntPredicate nodeFilter = nodeId -> switch (request) {
+            case Interrupt.ById id -> SessionIds.isIssuedBy(id.sessionId(), nodeId);
+            case Interrupt.ByKey key -> SessionRegistry.isIssuedBy(key.processId(), nodeId);
+            case Interrupt.ByProcessId id -> SessionRegistry.isIssuedBy(id.processId(), nodeId);
+        };
+        return callGateways(INTERRUPT, request, nodeFilter, cancellation).stream()
                 .anyMatch(InterruptResult::interrupted);
     }
 
     /** Serves a CancelRequest, which a load balancer may have sent to another gateway than the session's. */
     public void cancelByKey(int processId, int secretKey) {
-        callGateways(
-                INTERRUPT,
-                new Interrupt.ByKey(processId, secretKey),
-                nodeId -> SessionRegistry.isIssuedBy(processId, nodeId),
-                new Cancellation());
+        interruptSession(new Interrupt.ByKey(processId, secretKey), new Cancellation());
     }
 
     private <Q, R> List<R> callGateways(
@@ -126,6 +162,11 @@ public final class SessionDirectory {
                         registry.findConnection(key.processId()) instanceof SessionActivity session
                                 && session.getSecretKey() == key.secretKey()
                                 && session.cancelStatement();
+                    case Interrupt.ByProcessId id ->
+                        registry.findConnection(id.processId()) instanceof SessionActivity session
+                                && session.isAdmitted()
+                                && isVisible(session, id.userName())
+                                && (id.terminate() ? terminateSession(session) : cancelIfRunning(session));
                     case Interrupt.ById id ->
                         registry.streamSessions()
                                 .filter(session -> session.getSessionId().equals(id.sessionId())
@@ -133,6 +174,12 @@ public final class SessionDirectory {
                                 .anyMatch(session ->
                                         id.terminate() ? terminateSession(session) : session.cancelStatement());
                 });
+    }
+
+    /** As in PostgreSQL, an idle session counts as found. */
+    private static boolean cancelIfRunning(SessionActivity session) {
+        session.cancelStatement();
+        return true;
     }
 
     private static boolean terminateSession(SessionActivity session) {

@@ -39,6 +39,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
     private final ClusterExecution execution;
     private boolean hasOnlyPointAccess = true;
     private boolean hasStarted;
+    private CommitReport.Statistics reportedWork = CommitReport.Statistics.NONE;
     private int referenceCount = 1;
 
     /** The bytes of the statements that {@link #execution} keeps, which stay on the session's account until it is closed. */
@@ -230,6 +231,12 @@ public sealed class AdmittedExecution permits OpenTransaction {
         }
     }
 
+    private CommitReport.Statistics takeWork() {
+        CommitReport.Statistics previous = reportedWork;
+        reportedWork = execution.getProgress().statistics();
+        return reportedWork.subtract(previous);
+    }
+
     <T> T runAdmitted(Phase phase, CapacityPool pool, Supplier<T> call) {
         SessionActivity activity = resources.activity();
         hasStarted = true;
@@ -238,6 +245,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
             return resources.work().runAdmitted(pool, () -> {
                 getCancellation().throwIfCancelled();
                 activity.setPhase(phase, execution);
+                activity.setWorkSource(this::takeWork);
                 return call.get();
             });
         } finally {

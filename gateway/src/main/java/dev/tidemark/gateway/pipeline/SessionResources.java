@@ -8,6 +8,7 @@ import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.wire.MessageWriter;
@@ -30,6 +31,7 @@ public record SessionResources(
         SessionActivity activity,
         MessageWriter writer,
         GatewayMetrics metrics,
+        SessionDirectory directory,
         BiFunction<String, Row, List<Row>> systemRelations) {
     /** Sends a notice or warning, unless {@code client_min_messages} suppresses it. */
     public void sendNotice(MessageWriter.Severity severity, SqlError notice) {

@@ -257,6 +257,10 @@ final class AccessControl {
                 SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
     }
 
+    boolean isAdministrator() {
+        return refreshRole() == Role.ADMINISTRATOR;
+    }
+
     static boolean isWrite(CompiledStatement statement) {
         return switch (statement.getKind()) {
             case QUERY -> SessionFunctionCalls.changesCatalog(statement);

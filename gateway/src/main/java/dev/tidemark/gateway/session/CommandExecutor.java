@@ -67,7 +67,7 @@ final class CommandExecutor {
                 changeSession(command);
             }
         }
-        results.sendCompletion(portal, tag);
+        results.sendCompletion(portal, tag, 0);
     }
 
     private void changeSession(SessionCommand command) {

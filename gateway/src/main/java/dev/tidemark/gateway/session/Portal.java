@@ -44,6 +44,7 @@ final class Portal {
     private boolean columnsPinned;
     private boolean committed;
     private long savepointNumber;
+    private long startNanos;
     private @Nullable SuspendedResult suspendedResult;
     private @Nullable BoundSnapshot snapshot;
 
@@ -78,6 +79,10 @@ final class Portal {
 
     PreparedStatement getStatement() {
         return statement;
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     Row getParameters() {
@@ -232,6 +237,7 @@ final class Portal {
             savepointNumber = lastSavepointNumber;
         }
         state = State.STARTED;
+        startNanos = System.nanoTime();
         if (description == Description.NONE && statement.hasStarted()) {
             pinColumns();
         }

@@ -70,6 +70,16 @@ final class PreparedStatement {
                 : text;
     }
 
+    /** Returns a text that executions with other values share. */
+    String getNormalizedText() {
+        return switch (compiled.getKind()) {
+            case SESSION -> compiled.parsed().commandTag();
+            case DDL -> getVisibleText();
+            case QUERY, SUBSCRIBE, BLIND_WRITE, READ_DEPENDENT_WRITE ->
+                compiled.parsed().text();
+        };
+    }
+
     HashCode getTextHash() {
         if (textHash == null) {
             textHash = StatementDigests.hashText(text);

@@ -44,6 +44,7 @@ final class ResultWriter {
     private final MemoryContext memory;
     private final MemoryContext resultMemory;
     private final Executor encoders;
+    private final StatementLog statementLog;
 
     ResultWriter(SessionResources resources) {
         this.writer = resources.writer();
@@ -52,6 +53,7 @@ final class ResultWriter {
         this.encoders = resources.coordinator().getResources().executors().compute();
         this.output = writer.getOutput();
         this.activity = resources.activity();
+        this.statementLog = new StatementLog(resources);
     }
 
     /** Refuses a statement whose rows cannot be sent. Otherwise its transaction could commit before that shows. */
@@ -66,9 +68,17 @@ final class ResultWriter {
         return columns == null ? List.of() : Lists.transform(columns, ResultColumn::type);
     }
 
-    /** Ends a statement that returns no rows. An empty {@code tag} is that of the empty statement. */
-    void sendCompletion(Portal portal, String tag) {
+    /** Ends a statement that has returned or changed {@code rowCount} rows. */
+    void sendCompletion(Portal portal, long rowCount) {
+        sendCompletion(portal, formatTag(portal, rowCount), rowCount);
+    }
+
+    /** An empty {@code tag} is that of the empty statement. */
+    void sendCompletion(Portal portal, String tag, long rowCount) {
         sendDescription(portal);
+        if (portal.getState() != Portal.State.FINISHED && !tag.isEmpty()) {
+            statementLog.recordCompletion(portal, rowCount);
+        }
         portal.finish();
         if (tag.isEmpty()) {
             writer.writeSignal(Signal.EMPTY_QUERY);
@@ -97,7 +107,7 @@ final class ResultWriter {
     void sendResult(Portal portal, StatementResult result, int maxRowCount, ZoneId zone) {
         if (portal.getPlan().planned().columns() == null) {
             result.rows().close();
-            sendCompletion(portal, formatTag(portal, result.rowCount()));
+            sendCompletion(portal, result.rowCount());
         } else {
             sendDescription(portal);
             sendPage(
@@ -123,7 +133,7 @@ final class ResultWriter {
             writer.writeSignal(Signal.PORTAL_SUSPENDED);
         } else {
             result.rows().close();
-            sendCompletion(portal, formatTag(portal, isWrite ? result.affectedRowCount() : sentCount));
+            sendCompletion(portal, isWrite ? result.affectedRowCount() : sentCount);
         }
     }
 
@@ -145,7 +155,7 @@ final class ResultWriter {
             });
             writeCopyData(format.formatTrailer());
             writer.writeSignal(Signal.COPY_DONE);
-            sendCompletion(portal, formatTag(portal, rowCount));
+            sendCompletion(portal, rowCount);
         }
     }
 

@@ -12,6 +12,8 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.SequenceClient;
+import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.plan.CompiledStatement;
@@ -95,8 +97,8 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
         if (updates == null || updates.stream().mapToLong(Update::diff).sum() > MAX_ROW_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a query that calls an advisory lock or sequence function can return at most " + MAX_ROW_COUNT
-                            + " rows");
+                    "a query that calls a function with an effect on sessions or sequences can return at most "
+                            + MAX_ROW_COUNT + " rows");
         }
         return updates.stream()
                 .flatMap(update -> Collections.nCopies((int) update.diff(), update.row()).stream())
@@ -154,6 +156,30 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
     @Override
     public void releaseAllLocks() {
         resources.locks().releaseSessionLocks();
+    }
+
+    @Override
+    public boolean interruptSession(int processId, boolean terminates) {
+        SessionActivity activity = resources.activity();
+        return resources
+                .directory()
+                .interruptSession(
+                        new SessionDirectory.Interrupt.ByProcessId(
+                                processId, access.isAdministrator() ? null : activity.getUserName(), terminates),
+                        activity.getCancellation());
+    }
+
+    @Override
+    public void resetStatementStatistics() {
+        if (!access.isAdministrator()) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function pg_stat_statements_reset");
+        }
+        resources
+                .directory()
+                .gatherStatistics(
+                        new SessionDirectory.StatisticsRequest(null, true),
+                        resources.activity().getCancellation());
     }
 
     @Override

@@ -123,7 +123,7 @@ final class StatementExecutor {
             }
         } else if (portal.getState() == Portal.State.FINISHED
                 && portal.getPlan().planned().columns() != null) {
-            results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
+            results.sendCompletion(portal, 0);
         } else {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
         }
@@ -212,12 +212,7 @@ final class StatementExecutor {
             case Action.Declare declare -> executeDeclare(portal, declare.held(), context, position);
             case Action.Explain explain -> executeExplain(portal, explain, context, maxRowCount, position);
             case Action.Ddl ddl ->
-                executeDdl(
-                        portal,
-                        ddl.plan(),
-                        context,
-                        position,
-                        rowCount -> results.sendCompletion(portal, ResultWriter.formatTag(portal, rowCount)));
+                executeDdl(portal, ddl.plan(), context, position, rowCount -> results.sendCompletion(portal, rowCount));
             case Action.Subscribe subscribe ->
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
@@ -448,7 +443,7 @@ final class StatementExecutor {
         submitQuery(portal, null, context, position, (result, _) -> {
             cursors.addCursor(
                     (Action.Declare) portal.getPlan().getAction(), portal.getSavepointNumber(), result.rows());
-            results.sendCompletion(portal, ResultWriter.formatTag(portal, 0));
+            results.sendCompletion(portal, 0);
         });
         // The next message may refer to the cursor.
         machine.flushResults();

@@ -42,6 +42,10 @@ public enum Setting {
             "notice",
             SettingParsers.createChoice(
                     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error")),
+    LOG_MIN_DURATION_STATEMENT(
+            "log_min_duration_statement",
+            "-1",
+            text -> text.strip().equals("-1") ? "-1" : SettingParsers.parseDuration(text)),
     WAL_SENDER_TIMEOUT("wal_sender_timeout", "1min", SettingParsers::parseDuration),
     /** The log leader reads the value of ALTER SYSTEM. */
     MAX_SLOT_WAL_KEEP_SIZE(SlotSizeLimit.SETTING_NAME, SlotSizeLimit.UNLIMITED, SettingParsers::parseSlotSize),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param assigned the canonical values that override the built-in defaults, by lower-case name
  * @param replicaIndex the only replica to read from, or null for any
+ * @param slowStatementMillis the duration from which a statement is logged, or -1
  */
 public record SettingValues(
         Map<String, String> assigned,
@@ -28,7 +29,8 @@ public record SettingValues(
         long statementTimeoutMillis,
         long lockTimeoutMillis,
         long idleInTransactionTimeoutMillis,
-        long idleTimeoutMillis) {
+        long idleTimeoutMillis,
+        long slowStatementMillis) {
     private static final int MAX_ASSIGNED_COUNT = 128;
 
     static SettingValues of(Map<String, String> assigned) {
@@ -38,6 +40,7 @@ public record SettingValues(
                     "a session can assign at most " + MAX_ASSIGNED_COUNT + " parameters");
         }
         int replicaIndex = Integer.parseInt(getValue(assigned, Setting.READ_REPLICA));
+        String slowDuration = getValue(assigned, Setting.LOG_MIN_DURATION_STATEMENT);
         return new SettingValues(
                 Map.copyOf(assigned),
                 getValue(assigned, Setting.CURRENT_USER),
@@ -51,7 +54,8 @@ public record SettingValues(
                 SettingParsers.getMillis(getValue(assigned, Setting.STATEMENT_TIMEOUT)),
                 SettingParsers.getMillis(getValue(assigned, Setting.LOCK_TIMEOUT)),
                 SettingParsers.getMillis(getValue(assigned, Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT)),
-                SettingParsers.getMillis(getValue(assigned, Setting.IDLE_SESSION_TIMEOUT)));
+                SettingParsers.getMillis(getValue(assigned, Setting.IDLE_SESSION_TIMEOUT)),
+                slowDuration.equals("-1") ? -1 : SettingParsers.getMillis(slowDuration));
     }
 
     public long getSenderTimeoutMillis() {

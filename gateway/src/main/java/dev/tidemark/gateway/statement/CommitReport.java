@@ -31,6 +31,16 @@ public record CommitReport(
             int reservationCount,
             long stagedChunkCount) {
         public static final Statistics NONE = new Statistics(0, 0, 0, 0, 0, 0);
+
+        public Statistics subtract(Statistics earlier) {
+            return new Statistics(
+                    attemptCount - earlier.attemptCount,
+                    scannedRowCount - earlier.scannedRowCount,
+                    caughtUpUpdateCount - earlier.caughtUpUpdateCount,
+                    foldedUpdateCount - earlier.foldedUpdateCount,
+                    reservationCount - earlier.reservationCount,
+                    stagedChunkCount - earlier.stagedChunkCount);
+        }
     }
 
     public CommitReport(

@@ -136,7 +136,7 @@ public final class SessionCalls {
     }
 
     private static SqlException createMisplacedError() {
-        return SqlException.createUnsupported("an advisory lock or sequence function in this position")
+        return SqlException.createUnsupported("a function with an effect on sessions or sequences in this position")
                 .getError()
                 .withHint(
                         "Call it in the select list of the outermost SELECT. With the name of its sequence as a literal, nextval can also compute a default or a written value.")

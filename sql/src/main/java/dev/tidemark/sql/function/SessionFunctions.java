@@ -15,7 +15,8 @@ public final class SessionFunctions {
     public static final ScopedValue<Handler> HANDLER = ScopedValue.newInstance();
 
     private static final String VOID = "";
-    private static final Pattern NAME = Pattern.compile("pg_(try_)?advisory_|(nextval|setval)\\(");
+    private static final Pattern NAME = Pattern.compile(
+            "pg_(try_)?advisory_|(nextval|setval|pg_(cancel|terminate)_backend|pg_stat_statements_reset)\\(");
 
     private SessionFunctions() {}
 
@@ -28,6 +29,11 @@ public final class SessionFunctions {
         boolean releaseLock(LockKey key);
 
         void releaseAllLocks();
+
+        /** Returns false if the user has no access to a session with {@code processId}. */
+        boolean interruptSession(int processId, boolean terminates);
+
+        void resetStatementStatistics();
 
         /** {@code relation} is a {@code regclass} value. */
         long takeNextValue(Row relation);
@@ -67,6 +73,16 @@ public final class SessionFunctions {
                     isShared,
                     key -> HANDLER.get().releaseLock(key));
         }
+        registry.define(
+                "pg_cancel_backend(int4):bool",
+                (Long processId) -> HANDLER.get().interruptSession(processId.intValue(), false));
+        registry.define(
+                "pg_terminate_backend(int4):bool",
+                (Long processId) -> HANDLER.get().interruptSession(processId.intValue(), true));
+        registry.defineVariadic("pg_stat_statements_reset():void", _ -> {
+            HANDLER.get().resetStatementStatistics();
+            return VOID;
+        });
         registry.defineVariadic("pg_advisory_unlock_all():void", _ -> {
             HANDLER.get().releaseAllLocks();
             return VOID;

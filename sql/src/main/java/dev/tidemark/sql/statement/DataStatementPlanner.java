@@ -230,7 +230,8 @@ final class DataStatementPlanner {
         BoundQuery query = bindRead(node);
         SessionCalls.Split split = context.getSessionCalls().splitQuery(query);
         if (split.outputs() != null && !changes.isEmpty()) {
-            throw SqlException.createUnsupported("set_config beside an advisory lock or sequence function");
+            throw SqlException.createUnsupported(
+                    "set_config beside a function with an effect on sessions or sequences");
         }
         callsSystemFunction |= split.outputs() != null;
         if (select.asOf() != null) {
