@@ -75,17 +75,18 @@ final class InsertBinder {
 
     private BoundWrite bindProposedRows(DataStatement.Insert insert, Relation rows) {
         Projection proposed = completeRows(rows);
-        if (insert.onConflict() instanceof DataStatement.OnConflict conflict) {
-            if (!conflict.columnNames().isEmpty() || conflict.constraintName() != null) {
-                target.requirePrivilege(Privilege.SELECT);
-            }
-            if (!conflict.assignments().isEmpty()) {
-                target.requirePrivilege(Privilege.UPDATE);
-            }
+        if (!(insert.onConflict() instanceof DataStatement.OnConflict conflict)) {
+            return finishInsert(proposed);
         }
-        return insert.onConflict() == null
-                ? finishInsert(proposed)
-                : new ConflictBinder(context, target, insert.onConflict()).bindConflicts(proposed);
+        if (!conflict.columnNames().isEmpty() || conflict.constraintName() != null) {
+            target.requirePrivilege(Privilege.SELECT);
+        }
+        if (!conflict.assignments().isEmpty()) {
+            target.requirePrivilege(Privilege.UPDATE);
+        }
+        BoundWrite write = new ConflictBinder(context, target, conflict).bindConflicts(proposed);
+        context.getWriteParts().addConflictTable(write.tableId());
+        return write;
     }
 
     /** Binds the insertion of {@code rows}, whose columns already have the types of those at {@code positions}. */

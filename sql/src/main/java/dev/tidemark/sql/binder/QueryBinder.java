@@ -44,6 +44,8 @@ final class QueryBinder {
         T result = binding.apply(scope);
         if (tables.stream().anyMatch(CommonTable::hasDivergentReferences)) {
             tables.forEach(CommonTable::restart);
+            // A write runs even if nothing references it.
+            tables.forEach(CommonTable::bindDefinition);
             result = binding.apply(scope);
         }
         return result;

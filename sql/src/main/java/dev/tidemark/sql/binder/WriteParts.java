@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteParts {
     private final BindContext context;
     private final List<BoundPart> parts = new ArrayList<>();
+    private final Set<Integer> conflictTableIds = new HashSet<>();
 
     public record BoundPart(DataStatement node, BoundWrite write, StatementPlan.Part part) {}
 
@@ -49,6 +50,11 @@ public final class WriteParts {
                 write.returning().stream().map(ResultColumn::name).toList());
     }
 
+    /** Records that an ON CONFLICT clause reads the table {@code tableId}. PostgreSQL lets it see the other parts' writes. */
+    void addConflictTable(int tableId) {
+        conflictTableIds.add(tableId);
+    }
+
     public List<BoundPart> listParts() {
         return parts;
     }
@@ -64,9 +70,13 @@ public final class WriteParts {
                 .toList()) {
             TableDefinition table = context.getCatalog().getTable(write.tableId());
             // Each part numbers its hidden row ids by itself.
-            if ((write.changesExistingRows() || !ObjectIds.hasDeclaredPrimaryKey(table)) && !tableIds.add(table.id())) {
-                throw SqlException.createUnsupported("a second write of table \"" + table.name()
-                        + "\" in one statement, other than a plain INSERT into a table with a primary key,");
+            boolean isExclusive = write.changesExistingRows()
+                    || conflictTableIds.contains(table.id())
+                    || !ObjectIds.hasDeclaredPrimaryKey(table);
+            if (isExclusive && !tableIds.add(table.id())) {
+                throw SqlException.createUnsupported(
+                        "a second write of table \"" + table.name()
+                                + "\" in one statement, unless that is a plain INSERT into a table with a primary key and no write of it has ON CONFLICT,");
             }
         }
     }

@@ -1,9 +1,9 @@
 package dev.tidemark.sql.catalog;
 
-import com.google.common.graph.Traverser;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Map;

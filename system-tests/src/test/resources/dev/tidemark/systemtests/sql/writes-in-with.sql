@@ -26,3 +26,8 @@ CREATE VIEW writing AS WITH gone AS (DELETE FROM lines RETURNING id) SELECT * FR
 INSERT INTO orders SELECT n, n::text, 1 FROM generate_series(100, 20000) n
 WITH moved AS (DELETE FROM orders WHERE id >= 100 RETURNING id, customer), kept AS (INSERT INTO archive SELECT * FROM moved RETURNING id) SELECT count(*), sum(id) FROM kept
 SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM archive)
+CREATE TABLE jobs (id int PRIMARY KEY)
+CREATE TABLE claimed (id int PRIMARY KEY)
+INSERT INTO jobs SELECT generate_series(1, 1000)
+WITH picked AS (SELECT id FROM jobs ORDER BY random() LIMIT 100), moved AS (INSERT INTO claimed SELECT id FROM picked) DELETE FROM jobs WHERE id IN (SELECT id FROM picked)
+SELECT count(*) FROM (TABLE jobs UNION TABLE claimed) ids
