@@ -45,5 +45,8 @@ The collapse did not recur. The inserts are slower in row 2, probably because fo
 reservations fit more often into the limiter's burst. For that parameter the bound was replaced by one on the inserts' delay, which all parameters now have. An independent reviewer,
 a model, found the old bound wrong, but the new one slightly weaker: it admits about 35 reservations. As the reviewer proposed, that case is now also capped at 33.
 
+**Rejected.** On saturated cores a reservation of 500 ms uses up 10 s of its tables' share, although its first commit often arrives only after 100 to 350 ms. [A patch](reservations-charge-from-first-deferral.patch) charges each table only from
+its first deferred commit. The test above then had 43 reservations, so it was not merged, and its effect on a cluster was not measured.
+
 **Open.** [K112](bug-k112-view-with-several-maxima.md) remains for dozens of maxima. [K58](bug-k58-delete-relative-to-maximum.md) is unchanged: a sweep that stores a `max()` under
 inserts would need a reservation of the whole table for seconds.
