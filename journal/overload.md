@@ -77,6 +77,9 @@ An entry costs nine nodes about 1.6 ms of CPU time, mostly in wake-ups, and betw
 The `freight` run had 3 to 4 cores of steal on average, probably in the intervals in italics; the peak mix had 0.1. The medians were equal within 0.5 ms. The gain of about 15% of the p99 is no larger than the drift between intervals, and
 the idle time rose by 1.7 and 0.2 cores. It was adopted for six or more workers, because it also halves the entries' packets. Three nodes keep their [eight entries in flight](write-path.md), which a few sessions that write back to back need.
 
+**Not built.** On separate machines at the peak day the leader used 3.6 of 8 cores, 1.4 of them for its tunnel, moved 53 + 94 MB/s, and committed an entry in 2.6 ms. Its 58,000 to 81,000 packets per second did not grow with the load.
+A relayed feed, parallel layout and compression would save bytes or CPU time, which are not the limit.
+
 ## Large entries and the workers' frontier
 
 We expected a large entry to delay small statements while workers apply it. With the same 40,000 events/s in batches of 5,000 instead of 200, the p99 was no higher: 7.5, 6.0 and 6.7 ms for corrections, and 5.4, 4.3 and 5.0 ms for reads.

@@ -76,10 +76,34 @@ Not built: runs without a barrier between them, which would hide the wake-ups an
 | A new leader allocated its tail, and ran code that 3,000 samples had not compiled | The peak day on a JVM that has only ordered samples, first 250 ms: 0.98, 1.32 and 1.57 cores | Followers allocate it, and order 40 copies of a sample: 0.93, 0.94 and 0.93 |
 
 These ran on a machine with a load average of 30 to 70, where a warm thread takes about 0.45 cores for the peak day. In the first of the three pairs the new warm-up was the slower one after 250 ms.
-It costs a follower no more than before, because compiling the sample's plans dominates. **A new leader is still about half as fast in its first quarter second.** The rate past saturation was not measured on a cluster.
+It costs a follower no more than before, because compiling the sample's plans dominates. **A new leader is still about half as fast in its first quarter second.** [The cluster's figures](overload.md) are separate.
 
 Two attempts at the index failed, and left 7 cores. The first refused only reads from before an evicted entry. The second also remembered an exhausted budget, but only for a rebuild, while the cost came from an index
 that no successful read advanced.
+
+## Cache misses of the ordering thread
+
+On separate machines the whole peak day took 0.49 cores of the ordering thread, 0.69 after a failover and 0.84 in the burst of a million events per second, and the layout thread 0.1. So that thread
+has about twice the peak day in reserve, and not 2.5 times. **The shards stay off:** a poll there has about 40 requests, at which they cost a fifth. They were not measured again.
+The history checker verified 18,563 statements with three forced shards on six nodes, through the kill of a zone, two kills of the leader, a pause, a partition and a clock jump.
+
+About 15% of the profile were first touches of a request that another core had decoded, and 10% the heads of hash buckets.
+
+| Change | Evidence |
+|---|---|
+| Short loops that load the first objects of all requests of a poll | Alternating in one JVM, 47 replays each: 1.07 to 1.02 cores in the median, and 0.90 to 0.74 in the lower quartile |
+| These also load the buckets of each request's first id and key | 0.96 and 0.67 in the same series |
+| Shared empty collections in a decoded request; counting every 16th conflict; no second key for an update that keeps the indexed columns | About 4%, 3% and 1.5% of the profile before. Not measured by themselves |
+
+All together, on four cores of a machine with a load average of 55 to 70, as medians of 15 replays in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Saturated | 0.92, 1.02, 1.01 | 0.53, 0.90, 0.93 |
+| Paced | 1.06, 0.64, 1.02 | 0.95, 0.84, 1.00 |
+
+The neighbours' load changes a run by up to 40%, so this supports a gain of about a tenth and no more. **The goal of 0.8 cores when paced is not shown.** Half of the rest is folds, at about 1 µs for each
+stale row, in which no method has over 3%.
 
 ## Tests that missed
 
