@@ -77,6 +77,15 @@ An entry costs nine nodes about 1.6 ms of CPU time, mostly in wake-ups, and betw
 The `freight` run had 3 to 4 cores of steal on average, probably in the intervals in italics; the peak mix had 0.1. The medians were equal within 0.5 ms. The gain of about 15% of the p99 is no larger than the drift between intervals, and
 the idle time rose by 1.7 and 0.2 cores. It was adopted for six or more workers, because it also halves the entries' packets. Three nodes keep their [eight entries in flight](write-path.md), which a few sessions that write back to back need.
 
+It has a price for sessions that write back to back. These are thousands of UPDATEs per second on nine nodes, in alternating trials of 3 s, on a machine with a load average above 100:
+
+| Sessions | No distance | 1 ms |
+|---|---|---|
+| 4 | 3.0, 3.1, 1.8, 2.8 | 2.5, 2.0, 1.8, 2.2 |
+| 32 | 13.7, 15.2, 11.9, 11.1 | 14.7, 13.4, 10.4, 11.2 |
+
+So the distance now applies only while six requests are unanswered. The earlier table was measured without that condition, and 6 to 31 sessions were not measured.
+
 **Not built.** On separate machines at the peak day the leader used 3.6 of 8 cores, 1.4 of them for its tunnel, moved 53 + 94 MB/s, and committed an entry in 2.6 ms. Its 58,000 to 81,000 packets per second did not grow with the load.
 A relayed feed, parallel layout and compression would save bytes or CPU time, which are not the limit.
 
@@ -86,4 +95,7 @@ We expected a large entry to delay small statements while workers apply it. With
 Workers apply such an entry in parallel, and a read waits only if its rows have changed since the frontier.
 
 [A prototype](overload-frontier-snapshot.patch) evaluated writes at the least frontier that the workers had just reported, so that they never wait. Its p99 was 11.3, 6.4 and 5.9 ms there, and 15.3, 9.0, 10.9 and 11.5 ms against
-the first row of the previous table. It was rejected. Intervals in which the p99 exceeded 40 ms, one of each variant, are left out here; both runs had several cores of steal. An entry of the largest size, a COPY of 32,768 rows, was not measured.
+the first row of the previous table. It was rejected. Intervals in which the p99 exceeded 40 ms, one of each variant, are left out here; both runs had several cores of steal.
+
+COPY statements of 30,000 rows, about the largest entry, were compared with those of 1,000 at the same 60,000 rows/s, on the busy machine. The p99 of Zipf UPDATEs beside them was 12, 56 and 11 ms against 70, 32 and 24,
+and that of reads 8, 59 and 7 against 72, 7 and 12. Noise dominates, and no cost of the large entries shows.

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * at a fraction of the commit latency. On one host they follow at once while commits are fast. Slow commits there mean busy
  * processors, and more entries would only cost more CPU time. See journal/write-path.md.
  *
- * <p>Each entry wakes every worker, and costs most gateways a packet. With many workers, an entry that is not full therefore keeps a
- * minimum distance from one that is in flight. See journal/overload.md.
+ * <p>Each entry wakes every worker, and costs most gateways a packet. With many workers and requests, an entry that is not full
+ * therefore keeps a minimum distance from one that is in flight. See journal/overload.md.
  */
 final class AppendWindow {
     static final int MAX_ENTRY_COUNT = 16;
@@ -20,6 +20,9 @@ final class AppendWindow {
     static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     static final long MANY_WORKERS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     static final int MIN_MANY_WORKER_COUNT = 6;
+
+    /** Fewer sessions that write back to back would lose a fifth of their rate. */
+    static final int MIN_MANY_REQUEST_COUNT = 6;
 
     private static final int UNPACED_ENTRY_COUNT = 2;
     private static final int ENTRIES_PER_COMMIT_LATENCY = 5;
@@ -35,6 +38,7 @@ final class AppendWindow {
     private volatile long averageLatencyNanos;
     private volatile boolean spansHosts;
     private volatile boolean hasManyWorkers;
+    private volatile boolean hasManyRequests;
     private long averageByteCount;
 
     /** About the shortest recent commit latency. Unlike the average, it does not grow with the queue that the window allows. */
@@ -49,10 +53,15 @@ final class AppendWindow {
         hasManyWorkers = workerCount >= MIN_MANY_WORKER_COUNT;
     }
 
+    /** Call it only with an append, because a thread that waits for the next one would not notice a longer delay. */
+    void setUnansweredCount(int requestCount) {
+        hasManyRequests = requestCount >= MIN_MANY_REQUEST_COUNT;
+    }
+
     /** As {@link #getDelayNanos}, for an entry that further requests could still share. */
     long getOpenEntryDelayNanos(long nowNanos) {
         long delayNanos = getDelayNanos(nowNanos);
-        return hasManyWorkers && entryCount > 0
+        return hasManyWorkers && hasManyRequests && entryCount > 0
                 ? Math.max(delayNanos, lastAppendNanos + MANY_WORKERS_INTERVAL_NANOS - nowNanos)
                 : delayNanos;
     }

@@ -318,6 +318,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         }
         long sizeBytes = batch.estimateBytes();
         long startNanos = System.nanoTime();
+        current.window().setUnansweredCount(unansweredCount.get());
         current.window().recordAppend(sizeBytes, startNanos);
         appender.appendBatch(Objects.requireNonNull(log), current.term(), batch, current.writes())
                 .whenComplete((result, failure) -> {

@@ -68,7 +68,8 @@ class AppendWindowTest {
     }
 
     @Test
-    void spacesOpenEntriesOnlyWithManyWorkersAndAnEntryInFlight() {
+    void spacesOpenEntriesOnlyWithManyWorkersAndRequestsAndAnEntryInFlight() {
+        window.setUnansweredCount(AppendWindow.MIN_MANY_REQUEST_COUNT);
         window.recordAppend(100, 0);
         window.setWorkerCount(AppendWindow.MIN_MANY_WORKER_COUNT - 1);
         assertThat(window.getOpenEntryDelayNanos(100)).isZero();
@@ -78,6 +79,10 @@ class AppendWindowTest {
         assertThat(window.getOpenEntryDelayNanos(SECOND_NANOS)).isZero();
         assertThat(window.getDelayNanos(100)).isZero();
 
+        window.setUnansweredCount(AppendWindow.MIN_MANY_REQUEST_COUNT - 1);
+        assertThat(window.getOpenEntryDelayNanos(100)).isZero();
+
+        window.setUnansweredCount(AppendWindow.MIN_MANY_REQUEST_COUNT);
         window.recordCompletion(100, 100);
         assertThat(window.getOpenEntryDelayNanos(100)).isZero();
     }
