@@ -5,6 +5,7 @@ import dev.tidemark.dataflow.source.ObservedSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableKind;
 
 /**
@@ -25,7 +26,10 @@ public final class ValidatedSource extends ObservedSource {
 
     @Override
     protected UpdateCursor observeRead(ReadSpec spec, UpdateCursor updates) {
-        if (catalog.getTable(spec.tableId()).kind() == TableKind.BASE) {
+        TableKind kind = catalog.getTable(spec.tableId()).kind();
+        // A table that the transaction has created has no name yet in the shared catalog. Its rows change when an
+        // earlier write catches up.
+        if (kind == TableKind.BASE || (kind == TableKind.SYSTEM && spec.tableId() >= SystemTables.FIRST_USER_ID)) {
             reads.add(spec);
         }
         return updates;

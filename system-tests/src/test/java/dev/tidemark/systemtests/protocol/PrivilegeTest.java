@@ -63,7 +63,8 @@ class PrivilegeTest extends ProtocolFixture {
         assertThat(driver.runQuery("BEGIN; " + formatInsert(1))).endsWith("C(INSERT 0 1) Z(T)");
         administer("REVOKE fleet FROM driver");
 
-        assertThat(driver.runQuery("COMMIT")).isEqualTo(DENIED);
+        assertThat(driver.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+        assertThat(driver.runQuery(formatInsert(1))).isEqualTo(DENIED);
         assertThat(readTable()).isEqualTo("0=0");
     }
 
@@ -110,7 +111,7 @@ class PrivilegeTest extends ProtocolFixture {
         administer("GRANT SELECT, UPDATE ON t TO driver");
         assertThat(driver.runQuery(request)).contains("D(1)");
 
-        administer("REVOKE SELECT ON t FROM driver");
+        assertThat(client.runQuery("REVOKE SELECT ON t FROM driver")).isEqualTo("C(REVOKE) Z(I)");
 
         assertThat(driver.runQuery(request)).endsWith(DENIED).doesNotContain("D(");
         assertThat(driver.queryRow(lookUp)).isEqualTo("committed");

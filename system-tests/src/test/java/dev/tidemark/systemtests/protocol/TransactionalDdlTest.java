@@ -329,4 +329,23 @@ class TransactionalDdlTest extends ProtocolFixture {
 
         assertThat(observer.queryRow("SELECT nextval('lanes_id_seq')")).isEqualTo("52");
     }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "CREATE TABLE bays (id int PRIMARY KEY, load int); INSERT INTO bays TABLE docks | SELECT * FROM bays",
+                "CREATE TABLE bays AS TABLE docks | SELECT load, count(*) FROM bays GROUP BY 1",
+                "ALTER TABLE docks ALTER load TYPE text | SELECT * FROM docks",
+                "ALTER TABLE docks ADD door int; UPDATE docks SET door = load | SELECT door FROM docks WHERE door > 0"
+            })
+    void commitValidatesAQueryOfRowsThatItsOwnWriteHasDerived(String change, String query) {
+        runAll(client, "BEGIN", change, query);
+        runAll(observer, "UPDATE docks SET load = 77 WHERE id = 1");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
+
+        runAll(client, "BEGIN", change, query);
+        runAll(observer, INCREMENT);
+        runAll(client, "COMMIT");
+    }
 }

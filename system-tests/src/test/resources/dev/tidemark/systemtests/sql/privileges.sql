@@ -12,7 +12,7 @@ GRANT SELECT ON depots TO missing
 GRANT SELECT ON missing TO scripted_group
 GRANT USAGE ON depots TO scripted_group
 GRANT DELETE ON SEQUENCE tickets TO scripted_group
-GRANT USAGE ON SCHEMA public TO scripted_group
+GRANT USAGE ON SCHEMA public TO PUBLIC
 GRANT INSERT ON TABLE events TO scripted_group
 GRANT SELECT ON depot_names TO PUBLIC
 SET ROLE missing
