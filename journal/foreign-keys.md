@@ -12,3 +12,12 @@
 A tester (a model) replayed 18,600 commits under faults, with deferred checks and cascades of 40,000 rows, and found no orphan and no lost row.
 
 Known differences: `ON UPDATE CASCADE` does not copy a change between equal values, such as `1.0` to `1.000`.
+
+| Measured once, with 300,000 parents | Three nodes | PostgreSQL 18, one node |
+|---|---|---|
+| COPY of 2,000 rows from 8 sessions, with and without the key, rows/s | 212,500; 302,000 | 435,500; 872,500 |
+| The same with 35 rows | 26,800; 23,200 | 76,200; 71,700 |
+| INSERT of one row, with and without the key, ms | 2.3; 1.4 | 0.4; 0.3 |
+| Cascade from one parent; from 1% of them, ms | 3.0; 181 | 1.3; 386 |
+
+The host was overloaded (a load average of 110 on 32 cores), so these show only that no gap is large. The goal of 70% of the rate without the key is not established.

@@ -125,7 +125,10 @@ public final class ClusterRelations {
         List<Row> rows = new ArrayList<>();
         List<SequencerProtocol.ContendedKey> keys = coordinator.listContendedKeys(request.getCancellation());
         // The keys may have been written after a DROP USER that this gateway has not seen.
-        request.readRole();
+        if (!request.mayReadAllTables().getAsBoolean()) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: contended_keys shows keys of all tables");
+        }
         for (SequencerProtocol.ContendedKey key : keys) {
             TableDefinition table = coordinator.getCatalog().tables().get(key.tableId());
             if (table != null) {

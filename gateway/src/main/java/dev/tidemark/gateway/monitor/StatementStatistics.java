@@ -58,9 +58,9 @@ public final class StatementStatistics {
         counters.maxNanos.accumulate(durationNanos);
         counters.rowCount.add(rowCount);
         counters.scannedRowCount.add(work.scannedRowCount());
-        if (work.caughtUpUpdateCount() > 0) {
+        if (work.countConflictingUpdates() > 0) {
             counters.conflictCount.increment();
-            counters.caughtUpUpdateCount.add(work.caughtUpUpdateCount());
+            counters.caughtUpUpdateCount.add(work.countConflictingUpdates());
         }
         counters.callCount.increment();
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -42,6 +43,7 @@ public final class SystemRelations {
             Row arguments,
             SessionActivity activity,
             Supplier<UserDefinition.Role> roleReader,
+            BooleanSupplier mayReadAllTables,
             SessionSettings settings,
             UnaryOperator<Catalog> catalogResolver) {
         UserDefinition.Role readRole() {

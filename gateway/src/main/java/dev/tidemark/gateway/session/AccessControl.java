@@ -228,9 +228,22 @@ final class AccessControl {
                 .readRelation(
                         name,
                         new SystemRelations.Request(
-                                arguments, activity, this::refreshRole, settings, catalog::resolveCatalog));
+                                arguments,
+                                activity,
+                                this::refreshRole,
+                                this::mayReadAllTables,
+                                settings,
+                                catalog::resolveCatalog));
         checkUserExists();
         return rows;
+    }
+
+    boolean isAdministrator() {
+        return refreshRole() == Role.ADMINISTRATOR;
+    }
+
+    private boolean mayReadAllTables() {
+        return resolveIdentity(getCurrentUserName(), refreshCatalog()).hasRole(Role.READ_ONLY);
     }
 
     /** Returns the role after all acknowledged DDL, for an action that no commit validates. Whoever may write anything may look up outcomes. */
@@ -255,10 +268,6 @@ final class AccessControl {
     private static SqlException createReadOnlyRefusal(String commandName) {
         return new SqlException(
                 SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
-    }
-
-    boolean isAdministrator() {
-        return refreshRole() == Role.ADMINISTRATOR;
     }
 
     static boolean isWrite(CompiledStatement statement) {

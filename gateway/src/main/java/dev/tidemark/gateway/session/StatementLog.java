@@ -39,7 +39,7 @@ final class StatementLog {
                     activity.getUserName(),
                     rowCount,
                     work.scannedRowCount(),
-                    work.caughtUpUpdateCount(),
+                    work.countConflictingUpdates(),
                     Ascii.truncate(statement.getVisibleText(), MAX_LOGGED_LENGTH, "...")
                             .replace("\n", "\n\t"));
         }

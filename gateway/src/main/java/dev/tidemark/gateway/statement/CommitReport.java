@@ -32,6 +32,11 @@ public record CommitReport(
             long stagedChunkCount) {
         public static final Statistics NONE = new Statistics(0, 0, 0, 0, 0, 0);
 
+        /** Returns the concurrent updates that the gateway or the sequencer had to apply. */
+        public long countConflictingUpdates() {
+            return caughtUpUpdateCount + foldedUpdateCount;
+        }
+
         public Statistics subtract(Statistics earlier) {
             return new Statistics(
                     attemptCount - earlier.attemptCount,

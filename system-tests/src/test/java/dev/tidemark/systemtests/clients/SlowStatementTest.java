@@ -23,7 +23,7 @@ class SlowStatementTest extends ThreeNodeFixture {
         for (String statement : new String[] {
             "CREATE TABLE trucks (id int PRIMARY KEY, dock int)",
             "INSERT INTO trucks SELECT n, n % 10 FROM generate_series(1, 100) n",
-            "CREATE USER driver PASSWORD 'hidden'",
+            "CREATE USER driver",
             "SELECT pg_stat_statements_reset()"
         }) {
             assertThat(administrator.runQuery(statement)).doesNotContain("E(");
@@ -71,8 +71,10 @@ class SlowStatementTest extends ThreeNodeFixture {
 
     @Test
     void commitThatCatchesUpCountsAsConflict() {
+        other.runQuery("SET tidemark.pipeline_mode = 'atomic'");
         other.runQuery("BEGIN");
-        other.runQuery("UPDATE trucks SET dock = dock + 1 WHERE dock >= 0");
+        assertThat(other.runQuery("UPDATE trucks SET dock = dock + 1 WHERE dock >= 0"))
+                .contains("C(UPDATE 100)");
         administrator.runQuery("UPDATE trucks SET dock = 50 WHERE id = 1");
 
         assertThat(other.runQuery("COMMIT")).doesNotContain("E(");
@@ -81,7 +83,7 @@ class SlowStatementTest extends ThreeNodeFixture {
 
     @Test
     void userSeesAndInterruptsOnlyOwnSessions() {
-        administrator.runQuery("ALTER USER driver PASSWORD 'hidden'");
+
         other.runQuery("SELECT id FROM trucks");
         String processId = other.queryRow("SELECT pg_backend_pid()");
         try (WireClient driver = WireClient.connect(cluster.getSqlPort(3), "user", "driver")) {
@@ -91,6 +93,7 @@ class SlowStatementTest extends ThreeNodeFixture {
             assertThat(driver.queryRow("SELECT pg_terminate_backend(" + processId + ")"))
                     .isEqualTo("f");
         }
+        administrator.runQuery("ALTER USER driver PASSWORD 'hidden'");
         assertThat(readTotals("query", "ALTER%")).doesNotContain("hidden");
         assertThat(other.queryRow("SELECT 1")).isEqualTo("1");
     }
