@@ -24,4 +24,7 @@ reads at most 20,000 rows. Neither change is enough alone: with only the cache, 
 **Open.** The answers are right. With 25,000 more rows in one input, reads still took 11 s or timed out after 20 s, and the definition at most 0.8 s. Corrections that readers by key share have no such budget.
 A full fix must evaluate equal subplans once. They are separate copies in the compiled plan, so a cache by operator would not find them.
 
+Since [look-ups](look-ups.md), that case took 2.2 s on a cold node, and 0.39, 0.07 and 0.14 s after other small writes on a warm one, where the definition took 0.03 s. The maintainers still examined 2 to 4 million rows for five written ones.
+Letting corrections and the definition take turns with fourfold budgets changed nothing in two shapes of `ViewStorageTest`, and was not kept.
+
 **Tests.** `ViewStorageTest.readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel`, and an expected failure in `KnownViewIssuesTest`.
