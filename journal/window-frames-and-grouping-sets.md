@@ -6,8 +6,6 @@ The price is one pass over the input for each set, of which there can be 256.
 
 New keywords were briefly unusable as names, because the rule for names covered a range of tokens that ended before them. `KeywordTest` now tries every keyword.
 
-Known difference: with grouping sets, a column that depends on a grouped primary key gets 42803 even if every set has that key.
-
 | 300,000 rows on an overloaded host, median of 3, ms | Three nodes with 1 GB each | PostgreSQL 18 |
 |---|---|---|
 | `ntile` over all rows | 3,708 | 126 |
@@ -18,4 +16,4 @@ Known difference: with grouping sets, a column that depends on a grouped primary
 | `CUBE` of two columns | 92 | 109 |
 
 The large gaps share one cause. A query inserts each row into the sorted tree that a view needs for retractions (`ResidentValues`): that is 19% of the samples,
-and garbage collection is 54%. A query that never catches up could append, and sort once.
+nearly all in comparisons of rows, and garbage collection is 54%. Sorting encoded keys once would reduce both, for a query that never catches up.

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -128,10 +129,13 @@ final class Grouping {
                             .get(call.columns().indexOf(column)));
                 }
             }
-            if (sets.size() > 1 || !isDeterminedByKeys(input, column)) {
+            if (!isDeterminedByKeys(input, column)) {
                 throw createUngroupedError(column);
             }
             keysByExpression.put(column, column);
+            sets = sets.stream()
+                    .map(set -> Relations.<Expression>concat(set, List.of(column)))
+                    .toList();
         } else if (rewrittenIds.add(column.index())) {
             deferred.rewriteProducer(column, this::rewrite);
         }
@@ -188,7 +192,7 @@ final class Grouping {
                         .toList());
     }
 
-    /** Returns whether {@code column} belongs to a table whose primary key is among the group keys. */
+    /** Returns whether {@code column} belongs to a table whose primary key is among the keys of every grouping set. */
     private boolean isDeterminedByKeys(Relation relation, Column column) {
         if (relation instanceof Relation.Scan scan) {
             List<Integer> key = scan.table().uniqueConstraints().stream()
@@ -196,8 +200,10 @@ final class Grouping {
                     .map(TableDefinition.UniqueConstraint::columns)
                     .findFirst()
                     .orElse(scan.table().primaryKey());
-            boolean isDetermined =
-                    scan.columns().contains(column) && keysByExpression.values().containsAll(scan.getColumns(key));
+            boolean isDetermined = scan.columns().contains(column)
+                    && sets.stream()
+                            .allMatch(set ->
+                                    Lists.transform(set, keysByExpression::get).containsAll(scan.getColumns(key)));
             if (isDetermined) {
                 context.getSchemaTracker().notePrimaryKey(scan.table().id());
             }

@@ -56,3 +56,7 @@ SELECT * FROM totals WHERE depot = 'north'
 SELECT * FROM averages
 CREATE TABLE keywords (range int, groups int, source int, target int, current int, action int, match int, merge int, valid int, within int)
 SELECT sum(range) OVER (ORDER BY range, groups RANGE CURRENT ROW) source, count(*) target, current FROM keywords matched GROUP BY range, groups, current
+CREATE TABLE keyed (id int PRIMARY KEY, x int, name text)
+INSERT INTO keyed VALUES (1, 5, 'a'), (2, 5, 'b')
+SELECT id, x, name, grouping(x), count(*) FROM keyed GROUP BY id, ROLLUP (id, x)
+SELECT id, name FROM keyed GROUP BY ROLLUP (id)
