@@ -67,3 +67,42 @@ Merges of a keyspace with 100 flushes, in `CompactionPolicyTest`. The figure is 
 
 A purge now waits until three quarters of its input are deleted, instead of half, which by arithmetic rewrites a third as much. A layer of several disjoint runs would
 avoid rewriting ascending keys altogether. It needs a new manifest format and a rule for runs that overlap at their ends, and was not built.
+
+Two smaller changes were **not measured by themselves**. `MergeCursor` skips shadowed keys without copying each entry, and a memtable keeps its records in chunks
+of 128 KiB, because doubling one array allocated 84 MB/s on the apply threads of six workers.
+
+## Results
+
+Nine nodes on 32 idle vCPUs, with the rates and the holds of test scale but 6 million shipments and events. The builds alternated under one generator, after 30 s of warm-up, with 12 s
+after each statement. All runs verified, and steal was at most 0.07 cores. "After" is 3464aa23, which **also has unrelated changes to reads and writes**.
+
+| p99, ms | Before: 29c0bd26, one sweep in each of three runs | After: one sweep | After: five sweeps | Goal |
+|---|---|---|---|---|
+| Correction, steady | 12.3, 7.6, 12.5 | 6.7 | 9.9 | 5 |
+| Correction in a sweep | 38, 60, 29 | 33 | 22 | 10: **missed** |
+| Correction after it | 39, 40, 24 | 11.1 | 12.8 | 10: **missed** |
+| Hold writers in a sweep | 94, 190, 79 | 58 | 38 | 20: **missed** |
+| Hold writers after it | 217, 250, 104 | 17 | 13 | 20 |
+| Sweep, s | 0.47, 0.48, 0.44 | 0.48 | 0.43 to 1.06 | 1.5 |
+
+The worst second of each of the five sweeps had 36, 12, 19, 10 and 19 ms for corrections, and 87, 18, 27, 17 and 25 ms for hold writers. So the first sweep's deoptimizations set the figure
+within a sweep. The floor is the 8 to 10 ms of the load with its hold writers, which leaves no room for a goal of 10. The pass of a single sweep ended after 12 s. In the series, the
+reloads and purges kept background work running throughout, at 2 to 5 cores, and the run ended before it did.
+
+| Other statements on the same rows, one run each | Seconds | Correction p99 in it; after it | Hold writers |
+|---|---|---|---|
+| With `reason <> 'legal'`, the first sweep of its processes | 1.04 | 23; 11 | 54; 22 |
+| UPDATE, at the earlier minimum rate | 10.5 | 45; 129 | 844; 340 |
+| UPDATE, with its bytes counted three times | 9.7 | 23; 91 | 51; 467 |
+
+The steady p99 was 8.4 to 9.0 ms, so **both miss twice that**. The UPDATE did not get slower, because it no longer saturates the machine.
+
+## Open
+
+- **The commit of a large UPDATE stalls the frontier**, for about 250 ms in both runs above. On one node with 2 million rows it was 68 ms, of which the apply thread waited 47 for the sorts of the
+  last catch-up's chunks: 16 to 35 ms for each partition. `Stage.prepareCommit` leaves up to 1 MiB to the commit. I have not shown that this is all of the longer stall.
+  A commit could keep those few chunks as a small run on the heap, or the stage could prepare once more.
+- **The first sweep deoptimizes.** A training run for the JDK's ahead-of-time cache that includes a large sweep under load might record those branches. It was not tried.
+- **A backlog still raises the share too quickly.** After the third sweep, background work took 11 cores for 2 s, with a p99 of 18 ms. The inputs of a running merge count as backlog until it ends.
+- **An expiry stops the frontier** for 2.2 ms at the median and 4.9 at the 90th percentile, 1.3% of the time (one node on busy cores). It adds up its rows for the aggregates on the apply threads, which the preparation could do.
+- Maintaining aggregates from encoded rows would save about a tenth of the apply thread by the profile, at the price of a second implementation. It was not built.
