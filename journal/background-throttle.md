@@ -97,6 +97,23 @@ reloads and purges kept background work running throughout, at 2 to 5 cores, and
 
 The steady p99 was 8.4 to 9.0 ms, so **both miss twice that**. The UPDATE did not get slower, because it no longer saturates the machine.
 
+## Data larger than the page cache
+
+One node on four cores, in a memory cgroup, with 3.0 GB of runs: 18 million shipments and events, and 4 million holds. `freight` ran at a tenth of the rates of test scale, once with each limit, and both verified.
+Other jobs shared the cores and wrote 100 to 700 MB/s to the same disk, more of it during the limited run, so **the differences are upper bounds**. Steal was 0.02.
+
+| p50 / p99, ms | All data cached | 0.55 GB of page cache |
+|---|---|---|
+| Correction, steady | 1.5 / 7.7 | 2.6 / 66 |
+| Read by key, steady | 0.4 / 3.5 | 1.0 / 11 |
+| Sweep of 2 million rows, s; correction after it | 1.3; 2.3 / 17 | 1.3; 2.9 / 23 |
+| UPDATE of those rows, s; correction in it | 6.7; 5.5 / 53 | 12.8; 27 / 455 |
+| Hold writers' p99 in the UPDATE | 187 | 3,686 |
+
+The steady load and the sweep kept their rates. A major fault read 4 to 7 KB in the steady phase, so read-ahead does not evict the working set. With 0.85 GB for 2.4 GB, the steady p99 had been 20 ms.
+Beside the UPDATE the hold writers fell behind: the log's thread was blocked in the kernel's write-back throttling (`wbt_wait`), and look-ups in page faults and reclaim. That needs an idle disk to be
+separated from the other jobs, and **nothing was changed for it**. The look-up pool has one thread for each core, which also bounds the concurrent reads from the disk. That limit was not reached here.
+
 ## Open
 
 - **The commit of a large UPDATE stalls the frontier**, for about 250 ms in both runs above. On one node with 2 million rows it was 68 ms, of which the apply thread waited 47 for the sorts of the

@@ -3,9 +3,11 @@ package dev.tidemark.worker.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.KeyCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,8 @@ class BackgroundThrottleTest {
         Thread[] thread = new Thread[1];
         CompletableFuture<Boolean> result = CompletableFuture.supplyAsync(
                 () -> throttle.callThrottled(isUrgent::get, () -> {
+                    // The first slice must end before the task does, however fast that is.
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
                     task.run();
                     return true;
                 }),
