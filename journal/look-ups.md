@@ -77,3 +77,8 @@ That is 0.77 to 0.80 and 1.7 to 1.8 times PostgreSQL's rate. But on another mach
 
 `freight` has no hidden table, so its views cost only the apply thread: 0.48 of 22 cores in the peak mix, of which accumulating took 0.29 and the memtable 0.19. `PlainAccumulator` computes counts and integer sums from the encoded rows.
 Applying a row, with its table and index, took 1.82, 1.44, 1.40, 1.20, 1.57, 1.53 and 1.73 µs before, and 1.34, 1.68, 1.12, 1.53, 0.99, 1.34 and 1.49 after, alternating in the same benchmark: **11% less, with overlapping ranges**.
+
+## On separate machines
+
+With 300 million shipments, 12 dedicated workers and 18 gateways, each of 8 cores, a worker's packets fell from 35,000 to 6,000 per second. Reads then saturated at about 200,000/s: a look-up took 25 to 45 µs, and
+some workers' three event loops used 2.4 cores while three others were idle. A node that is only a worker now has twice as many loops. Three quarters of the look-ups' time went to indexes and aggregates.

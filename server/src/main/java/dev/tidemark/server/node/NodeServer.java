@@ -30,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -45,6 +46,9 @@ final class NodeServer implements AutoCloseable {
 
     /** More loops shorten their queues, but each wakes more often and batches less. See journal/session-threads.md. */
     private static final int PROCESSORS_PER_EVENT_LOOP = 3;
+
+    /** A node that is only a worker spends most of its time on look-ups, which run on its loops and arrive in batches. See journal/look-ups.md. */
+    private static final int WORKER_LOOP_FACTOR = 2;
 
     private final NodeConfig config;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -76,8 +80,12 @@ final class NodeServer implements AutoCloseable {
         registry = Metrics.createRegistry();
         NodeBudget budget = NodeBudget.divideProcess(config.roles());
         int processorCount = budget.processorCount();
-        transport = register(
-                config.createTransport(config.address(), Math.ceilDiv(processorCount, PROCESSORS_PER_EVENT_LOOP)));
+        int loopCount = Math.ceilDiv(processorCount, PROCESSORS_PER_EVENT_LOOP);
+        transport = register(config.createTransport(
+                config.address(),
+                config.roles().equals(Set.of(Role.WORKER))
+                        ? Math.min(processorCount, WORKER_LOOP_FACTOR * loopCount)
+                        : loopCount));
         transport.bindTo(registry);
         if (directory.findLogId() instanceof String storedLogId) {
             adoptLogId(storedLogId);
