@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import com.google.common.collect.Lists;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -155,10 +154,7 @@ final class Grouping {
         Relation rows = Repeatability.makeRepeatable(planning, input);
         List<Projection> branches = new ArrayList<>();
         for (List<Expression> set : sets) {
-            List<Column> setKeys = set.stream()
-                    .map(key -> Objects.requireNonNull(keysByExpression.get(key)))
-                    .distinct()
-                    .toList();
+            List<Column> setKeys = getKeyColumns(set);
             List<Expression> values = new ArrayList<>();
             keys.forEach(key -> values.add(setKeys.contains(key) ? key : new Expression.Constant(null, key.type())));
             values.addAll(aggregates.values());
@@ -169,6 +165,13 @@ final class Grouping {
                 branches.stream().map(Projection::relation).toList(),
                 branches.stream().map(Projection::columns).toList(),
                 Relations.concat(keys, Relations.concat(List.copyOf(aggregates.values()), groupingColumns))));
+    }
+
+    private List<Column> getKeyColumns(List<Expression> set) {
+        return set.stream()
+                .map(key -> Objects.requireNonNull(keysByExpression.get(key)))
+                .distinct()
+                .toList();
     }
 
     /** Each result has one bit for each argument, which is 1 unless that is among the keys of {@code set}. */
@@ -201,9 +204,7 @@ final class Grouping {
                     .findFirst()
                     .orElse(scan.table().primaryKey());
             boolean isDetermined = scan.columns().contains(column)
-                    && sets.stream()
-                            .allMatch(set ->
-                                    Lists.transform(set, keysByExpression::get).containsAll(scan.getColumns(key)));
+                    && sets.stream().allMatch(set -> getKeyColumns(set).containsAll(scan.getColumns(key)));
             if (isDetermined) {
                 context.getSchemaTracker().notePrimaryKey(scan.table().id());
             }
