@@ -23,6 +23,8 @@ By an independent tester, a model. It wrote none of these changes, except those 
 | `SimulatedCluster`, `RequestRecorder` | As strict. Look-ups get the same faults, lags and check of their timestamp as other reads |
 | `DatabasePair`, `DiskControlTest`, `FakeCoordinator`, `OpenLoopTest`, `PipelineSimulation`, `PostgresServer`, `PrefixScanTest`, `ReferencedChunkTest`, `ReplicaBehaviorTest`, `ReplicaSpaceTest`, `SessionFenceTest`, `SimulatedClient`, `SimulatedConnection`, `SimulatedController`, `TestDisks`, `TestReplica` | No assertion changed |
 | `WorkerBenchmark` | No test. Its phase `page` now runs its stated tenth of the reads |
+| `PrivilegeTest`, `privileges.sql` | New in this release. As strict as their first versions: a COMMIT after REVOKE must still write nothing, now with 40001, and the next write must get 42501 |
+| `SlowStatementTest`, `TransactionalDdlTest`, `analytics.sql`, `BackgroundThrottleTest` | New in this release, and at least as strict as their first versions. The last sleeps 2 ms so that a slice ends |
 | `ArchiveSimulationTest`, `MemoryStore`, `ReferenceEngineTest` | The tester's own additions: one test, and one more SQLSTATE that must occur |
 
 The planted bugs that changed name the same tests as before. They were not run for this review.
