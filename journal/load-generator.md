@@ -87,6 +87,9 @@ below the JDK's TLS socket. Three choices:
 The cost: a loop gets one thread's share of an oversubscribed machine. At a load average of 190 on 32 cores, 28,000 requests/s used 1.6 and 1.7 cores instead of 3.1 and 3.1, but two loops fell behind, with a median of 0.4 to 1.4 s for reads
 against 40 ms. There is now a loop for every 10,000 requests/s instead of 15,000.
 
+Alternating on four shared cores, 8,500 requests/s used 0.67, 0.60 and 0.61 cores instead of 0.89, 0.65 and 0.81. The reads' median was 0.70, 0.45 and 0.54 ms instead of 1.44, 0.59 and 1.06, and their p99 6.0, 3.3 and 3.5 instead of 24, 2.5 and 6.1; steal was at most 0.24 cores.
+At that rate polling takes much of the gain. The two were not compared on a quiet machine.
+
 ## Several generators
 
 The trucks were dealt out by their id, so one of 12 generators had 1.5 times the average requests, and the most loaded network. `TruckShare` balances them on a sample of the keys.

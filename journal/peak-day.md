@@ -26,7 +26,7 @@ Each figure is one step of 12 s, as p50 / p99 in ms. Every run that reached its 
 | 1 | 46 / 126 | behind | 27 / 193 | 30 / 1,004 |
 | Only the corrections; only the reads | 11 / 71* | 14 / 69* | | |
 
-The second layout has 9 more machines, and allowed each gateway 4 calls for read timestamps instead of 1. That setting alone, in the first layout at 0.1, gave 9.5 / 23 and 5.5 / 20.
+The first layout had 6,000 or 12,000 read sessions, and the second 12,000. The second has 9 more machines, and allowed each gateway 4 calls for read timestamps instead of 1. That setting alone, in the first layout at 0.1, gave 9.5 / 23 and 5.5 / 20.
 
 **The wrong guess was that the leader would be the limit.** At the full rate its sequencer thread was 50% busy, a log commit took 2.6 ms, and it moved 60 + 90 MB/s. No machine used more than 6.4 of its 8 cores.
 
@@ -66,3 +66,41 @@ More sessions were not tried.
 3. Do corrections resume within 3 s of a zone's loss, now that clients share their timeouts?
 
 It needs the most machines that the target allows, because packets per machine were the limit: 3 log replicas, 12 workers, 18 gateways and 15 generators.
+
+## Second run: results
+
+The build was 2bdebfb2, with 300 million shipments, which loaded in 384 s. **The machines had far more steal than in the first run**: 1.2 cores at the median and up to 5.6, on all roles. So its latencies say nothing about the changes.
+Three gateways ran with 5 event loops instead of 3; they were among those with the most steal, so that comparison failed too.
+
+| Step | Correction | Read | After a restart of the workers with 6 loops, and 16,000 read sessions: correction | Read |
+|---|---|---|---|---|
+| `SELECT 1` at 0.25; at 1 | | 4.4 / 76; 7.4 / 1,196 | | 7.0 / 111 at 1 |
+| 0.05; 0.1 | 18 / 146; 20 / 106 | 12 / 138; 15 / 97 | | |
+| 0.25 | 30 / 279 | 23 / 963 | | |
+| 0.5 | 36 / 237; 33 / 241 | 30 / 4,489; 28 / 6,455 | 72 / 365 | 48 / 324 |
+| 0.75 | 38 / 239 | behind | 83 / 3,129 | 55 / 4,293 |
+| 1 | 47 / 309 | behind | 868 / 4,686 | 815 / 5,800 |
+
+Both series were stopped before their final verification. The second had another leader, with 2 to 2.5 cores of steal and log commits of 8 to 10 ms instead of 3 to 5; it did not hand over.
+
+The run between them had the full rates, 16,000 read sessions, the burst, a sweep, and then a power loss of the leader's zone for 22 s. **It verified**, but was overloaded throughout, with 20 million requests unsent: it completed 45,000 corrections/s, 225,000 reads/s and 320,000 events/s, and in the burst 39,000, 181,000 and 544,000.
+The sweep took 0.74 s. After the power loss there was a leader within 0.9 s, and the corrections of each second were 7,700, 34,000, 16,000, 39,000 and 43,000. The workers' disks were too small for the part of the machine that loses unsynced writes, so only the log replica lost those; the first run covered the workers.
+
+What did not depend on steal:
+
+- **Combined look-ups and spaced entries work.** At the full rate a worker had 5,000 to 8,000 packets/s instead of 35,000 to 50,000, the leader 25,000 instead of 58,000, and a follower 13,000 instead of 30,000. A gateway still has 50,000 to 60,000, nearly all from and to its clients.
+- **A worker's three event loops became the limit.** They now run all look-ups, over about 960 layers, and were up to 84% busy while three cores idled. With six the busiest was at 49%, and the full rate nearly kept up. A node that is only a worker now has six.
+- **The gateways' limit on bulk writes stayed at its minimum** of 4.2 MB/s, because point statements were always slow. That caps a burst.
+- **Generators** used about 21 cores near the full rate, against 27 to 39 with a thread per session.
+- The ordering thread was 53 to 60% busy.
+
+## The next run
+
+1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB. Only 6 gateways and one generator are needed during the load, which takes 6.5 minutes.
+2. **Before loading, start all nodes on `load --scale 0.01` and run `--steps probe:0.25,probe:1`.** If that p99 is above about 10 ms at 0.25, or the median steal above 0.3 cores, the goal cannot be measured: try again later. A busy loop does not reveal the steal; it appeared only with many wake-ups.
+3. Run `--steps 0.5,0.5,0.05,0.1,0.25,0.5,0.75,1,probe:1 --step-duration 12 --burst-rate 1000000`. The first two steps warm up. Reading the initial state takes up to 105 s, the steps 3 minutes, the held load with burst and sweep 7.5, and the verification 2.
+   The 6,000 read sessions carry 300,000 reads/s only at a mean of 20 ms or less. If step 1 falls behind, stop, and hold the highest rate that did not.
+4. Lose the zone last, because sessions do not return to its gateways. Cut it off before it loses power, since a machine that restarts at once resets its connections. Its nodes take up to 30 s to start, so restart them within 25 s, or partitions begin to move.
+5. Attach a profiler only outside the measured steps.
+
+Not measured: the five minutes at the full rate, a zone that stays down until its partitions are copied, and larger ingest batches. Each client has its own connection, so nothing can combine a gateway's remaining packets.

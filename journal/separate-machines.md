@@ -2,7 +2,7 @@
 
 Release 0.2.0 did not carry the full load on machines as they came. With 400,000 events/s a correction took 76 / 266 ms (p50 / p99), ingest fell
 behind, and a sweep took 26 s. The leader moved 66 + 128 MB/s, and one follower fed 18 workers while the other fed none.
-[The manual](../docs/performance-full-scale.md) has the setup and the results of 0.3.0, [full-scale.md](full-scale.md) the earlier work, and
+The last section has the setup and the results of 0.3.0, [full-scale.md](full-scale.md) the earlier work, and
 [stalls-after-failures.md](stalls-after-failures.md) the failovers.
 
 ## The roofline
@@ -136,8 +136,8 @@ Pacing entries and chunks gained nothing, and with staging by reference few chun
 
 ## Scaling
 
-Independent generators could not be summed: connecting took them between 10 and 40 s, so their measured periods did not overlap, and the sum for 24 workers came out at about 270,000 UPDATEs/s. The manual's figures are the gateways' counters over one common period.
-A repetition with a replication thread per follower is not in the manual, because its nodes were stopped before the generators had verified. It had 202,000 UPDATEs/s with 48 workers, with the sequencer thread at 46% and an entry taking 30 ms to commit, and 98,000 with 24 workers
+Independent generators could not be summed: connecting took them between 10 and 40 s, so their measured periods did not overlap, and the sum for 24 workers came out at about 270,000 UPDATEs/s. The figures below are the gateways' counters over one common period.
+A repetition with a replication thread per follower is not among them, because its nodes were stopped before the generators had verified. It had 202,000 UPDATEs/s with 48 workers, with the sequencer thread at 46% and an entry taking 30 ms to commit, and 98,000 with 24 workers
 while the leader lost 1.9 cores to steal. So the limit for UPDATEs is replication from the leader, and no longer the sequencer.
 
 ## Not done
@@ -145,3 +145,91 @@ while the leader lost 1.9 cores to steal. So the limit for UPDATEs is replicatio
 - Faults at 60,000 corrections/s, which leaves no capacity to recover with. They were injected at 30,000/s.
 - 0.2.0 with 300 million shipments on the same machines, because a load takes 11 minutes.
 - The soak of one hour.
+
+## The results of 0.3.0
+
+These runs compressed the traffic between hosts. 24 gateways and workers, 3 log replicas and 8 generators have 8 cores each. Nodes have heaps of 8 GiB, there are 48 partitions with 3 replicas, and TLS is on every connection.
+
+- The network runs through one tunnel thread per machine, on the machine's own cores. It is 29% busy with 3,800 small packets/s, and saturates at about 700 MB/s.
+- The virtual machines share their hosts. Within an hour, the median idle round trip varied from 2.1 to 3.0 ms, and a machine lost up to 2.6 cores to steal.
+- Heaps are fixed, with `-XX:+AlwaysPreTouch` and `-XX:+UseTransparentHugePages` (`shmem_enabled=advise`), because these machines provide untouched memory slowly.
+
+```sh
+bin/tidemark workload init freight --url "$URL" --scale 10 --load-sessions 48
+bin/tidemark workload run freight --url "$URL" --ingest-rate 400000 --warmup 45 --duration 30 --hold-writers 600 --hold-interval 100 \
+  --generators 8 --generator-index 0 --run-name first   # and 1 to 7
+bin/tidemark workload run micro --url "$URL" --rows 100000 --benchmarks update_uniform,point_read --sessions 4   # without load
+```
+
+The load of 610 million rows with indexes and views took 638 s. The figures are of builds from shortly before release 0.3.0. Every run verified. Latencies are p50 / p99 in ms.
+
+### 6,000 corrections per second
+
+One run, which also has 400,000 events/s, expiry, 6,000 reads/s, 100 pipelines/s and three views. L is the median of a correction without load. The idle round trip was 2.8 ms.
+
+| | Result | Target |
+|---|---|---|
+| L; a read by key without load | 11.5; 10.1 ms, or 4.1 and 3.6 round trips. Three other measurements gave 4.3 to 5.4 and 3.4 to 4.0, and one just after a restart 6.8 and 4.1 | 3.5 and 3.2 |
+| Correction | 24 / 63, or 2.1 L / 5.5 L | 1.25 L / 2 L |
+| Correction in the sweep; in the 5 s after it | 30 / 90; 26 / 62 | p99 3 L |
+| Update of a hold, 6,000/s, in the sweep; after it | 30 / 151; 27 / 74 | p99 3 L |
+| Read by key | 21 / 58 | |
+| Ingest of 200 events | 58 / 124 | keeps up |
+| Sweep of 5 million holds | 1.6 s | 2.5 s |
+| The leader receives + sends | 21 + 28 MB/s in 29,000 packets/s | |
+| Its tunnel thread; its sequencer thread busy | 70%; 34% | under 40% each |
+
+Expiry keeps the table at its size, but with fewer and larger DELETEs than the four per second that the generator schedules.
+
+### Against 0.2.0
+
+The same machines and rates, but 15 million shipments, 600 hold updates/s and the single generator of 0.2.0. The releases ran in the order new, old, old, new, old, new, for 15 s after a warm-up of 25 s.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Correction | 15 / 39; 21 / 45; 19 / 41 | 20 / 61; 19 / 48; 28 / 68 |
+| Read by key | 16 / 42; 19 / 45; 19 / 47 | 23 / 77; 21 / 57; 28 / 72 |
+| Correction p99 in the sweep | 46; 56; 47 | 77; 98; 88 |
+| Sweep, s | 1.3; 1.1; 1.0 | 4.7; 4.3; 4.7 |
+| Expiry behind its schedule, at the median | 0.2 s | 13 to 19 s |
+| The leader receives + sends, MB/s | 20 + 28 | 55 + 115 |
+
+### Higher rates
+
+With 300 million shipments, full ingest, as many reads as corrections, and `--sessions 10000 --read-sessions 7500`, one run each:
+
+| Corrections/s | Correction | Ingest | Sequencer thread busy | The leader's tunnel |
+|---|---|---|---|---|
+| 30,000 | about 48 / 160 | keeps up | 55% | 60% |
+| 60,000 | 126 / 1,638 | 60% of the rate | 82%, and steal | 56% |
+
+The limit is the [sequencer thread](../docs/sequencer.md), which spends 60% of its time folding conflicts on the hottest rows. At 60,000/s the generators' tunnels are also 80% busy.
+
+### Faults under load
+
+One fault each. The targets are 0.5 s for a killed node and 1 s for a paused or isolated one, and normal service 2 s later. Sessions on a killed gateway reconnect, which is part of their latency.
+
+| Load | Fault | Longest correction | The median is back after |
+|---|---|---|---|
+| 6,000/s and 80,000 events/s, 6 workers | The leader is killed, twice; paused | 0.4 s; 0.9 s | 1 s |
+| | One of five gateways is killed | 1.8 s | 2 s |
+| 30,000/s and 400,000 events/s, 24 workers | The leader is killed, and its successor has led before | 0.7 s | 1 s |
+| | The leader is killed, and its successor has never led | 2.3 s | 8 s |
+| | The leader is paused; cut off | 1.6 s; 1.4 s | 5 s; 2 s |
+| | A gateway and worker is killed; a worker is paused | 1.6 s; 0.6 s | unchanged |
+
+The last three rows are of one run, in which ingest fell 6 s behind after the first election and did not catch up. Faults at 60,000/s were not measured.
+
+### Throughput by number of workers
+
+Each worker has 4 cores and is a gateway. One generator for every three runs `workload run micro` with 1,152 sessions on uniform keys of its own `--counter-table`, and checks the sums and the
+rows that it reads. A figure is the rate on all gateways over 15 s of one run. This build still had one thread for all replication, and the unoptimized sequencer.
+
+| Workers | Point UPDATEs/s | Point reads/s | Sequencer thread busy with UPDATEs |
+|---|---|---|---|
+| 6 | 75,000 | 116,000 | 31% |
+| 24 | 153,000 | 320,000 | 58% |
+| 48 | 187,000 | 571,000 | 73% |
+
+From 6 to 24 workers, UPDATEs reach 51% of linear and reads 69%, against a target of 90%. UPDATEs are limited by the log: the workers' cores are at most 75% busy on average. Half of the reads
+are local with 6 workers, and an eighth with 24; from 24 to 48 workers reads reach 89%. An index read asks one worker of every three, so further workers do not reduce a worker's share of those.
