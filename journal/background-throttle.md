@@ -71,6 +71,20 @@ avoid rewriting ascending keys altogether. It needs a new manifest format and a 
 Two smaller changes were **not measured by themselves**. `MergeCursor` skips shadowed keys without copying each entry, and a memtable keeps its records in chunks
 of 128 KiB, because doubling one array allocated 84 MB/s on the apply threads of six workers.
 
+`WorkerBenchmark` with all of these, alternating on four busy cores, in µs of process CPU time. Steal was not recorded.
+
+| | 29c0bd26 | e928cac9 |
+|---|---|---|
+| Apply, per row | 1.63, 1.84, 1.76 | 1.48, 1.42, 1.49 |
+| Flush, per row | 1.05, 1.00, 1.12 | 1.12, 1.01, 0.96 |
+| Merges, per row | 1.06, 0.97, 1.09 | 0.26, 0.26, 0.22 |
+| Read by key | 4.6, 4.0, 3.6 | 3.4, 4.4, 4.6 |
+| Index value with 20 rows | 80, 77, 63 | 73, 84, 83 |
+| One prefix of an aggregate | 45, 69, 53 | 71, 64, 58 |
+
+A row costs a quarter less. The benchmark has only 15 flushes and ends with merges that are not yet due, so it overstates the lasting gain of the merges. The ranges of the reads overlap, but the
+medians of the last three rows are 8 to 20% higher, which more layers could explain.
+
 ## Results
 
 Nine nodes on 32 idle vCPUs, with the rates and the holds of test scale but 6 million shipments and events. The builds alternated under one generator, after 30 s of warm-up, with 12 s
