@@ -263,8 +263,9 @@ public final class ReadService implements AutoCloseable {
                 () -> completeRead(new ChangePageReader(request, PAGE_SLICE_NANOS).readPage(replicas), response);
         runGuarded(response, () -> {
             checkServing(request.cursor().partition());
-            runWhenApplied(
-                    request.timestamp(), response, () -> enqueueRequest(scanPool, Cancellation::new, response, read));
+            // The consumer paces the pages of changes, but nothing paces a count.
+Executor pool = request.maxPageBytes() == 0 ? writeScanPool : scanPool;
+runWhenApplied(request.timestamp(), response, () -> enqueueRequest(pool, Cancellation::new, response, read));
         });
         return response;
     }
