@@ -264,8 +264,9 @@ public final class ReadService implements AutoCloseable {
         runGuarded(response, () -> {
             checkServing(request.cursor().partition());
             // The consumer paces the pages of changes, but nothing paces a count.
-Executor pool = request.maxPageBytes() == 0 ? writeScanPool : scanPool;
-runWhenApplied(request.timestamp(), response, () -> enqueueRequest(pool, Cancellation::new, response, read));
+            Executor pool = request.maxPageBytes() == 0 ? writeScanPool : scanPool;
+            runWhenApplied(
+                    request.timestamp(), response, () -> enqueueRequest(pool, Cancellation::new, response, read));
         });
         return response;
     }
