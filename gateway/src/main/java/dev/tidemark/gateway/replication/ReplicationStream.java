@@ -100,11 +100,12 @@ final class ReplicationStream {
     }
 
     private void sendWindow(long skippedPosition) {
-        CarrierLoop.leaveLoop();
         long startNanos = System.nanoTime();
         boolean isLatest = feed.openWindow(Long.MAX_VALUE);
         accessCheck.run();
         while (feed.readTransaction() instanceof FeedTransaction transaction) {
+            // After a few waits for pages, the thread would encode them on the event loop of other sessions.
+            CarrierLoop.leaveLoop();
             if (transaction.getEndPosition() > skippedPosition) {
                 sendTransaction(transaction);
             } else {
@@ -171,6 +172,7 @@ final class ReplicationStream {
         }
         output.writeBytes(encoder.takeMessages());
         output.flush(activity.getCancellation());
+        CarrierLoop.leaveLoop();
     }
 
     private void receiveMessages() {
