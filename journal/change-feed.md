@@ -44,3 +44,34 @@ holding a few bytes. Workers therefore report bytes for each slot, and only thos
 
 ## Rate
 
+`bin/feed-rate` with 5 million rows, nine nodes on 32 vCPUs. Other builds and tests kept the machine at a load average of 50 to 130, so these are lower bounds, and the
+ratio is unreliable. Steal was 0.01 cores. PostgreSQL 18 ran afterwards on the same machine.
+
+| Backlog, changes/s | Tidemark | PostgreSQL |
+|---|---|---|
+| Inserts in batches of 200 | 981,000; 1,223,000; 1,092,000 | 123,000; 127,000; 125,000 |
+| Updates of one row | 321,000; 467,000; 463,000 | 39,000; 36,000; 41,000 |
+| One sweep | 1,219,000; the other two runs hit the script's timeout | Not reached within the timeout |
+
+One node with a heap of 1 GiB, on four cores that it shared with the consumer, delivered 5 million inserts and then their range deletions, the largest of 3 million rows, in 14 and 15 s.
+Of its CPU time of 1.6 µs for each change, 0.5 was the session's thread, mostly decoding rows and formatting text, and 0.3 the worker's scans. One stream is therefore bound near 2 million changes/s.
+
+## Lag and the cost for corrections
+
+`freight` at the rates of scale 1, on tables of scale 0.05, without a sweep. A pgJDBC consumer of all tables received 110,000 changes/s. The same busy machine, alternating, after one cold run that is omitted (p99 2,425 ms):
+
+| | Without a consumer | With one |
+|---|---|---|
+| Correction p99, ms | 36; 41; 49 | 25; 86; 206 |
+| Greatest lag of a commit, ms | | 110; 172; 453 |
+
+These do not show whether the p99 rises by at most a tenth. They made me check the event loops: a stream left its loop once for each window, but returned to it after eight waits for pages, and then
+encoded there. It now leaves before each transaction, and counts run in the pool that yields to small reads. Neither change was measured by itself. In a burst of 200,000 events/s with as many expiring, beside
+the reload of the holds, the consumer was up to 3.8 s behind.
+
+## Checks outside CI
+
+- `FeedConsistencyTest` with the seeds 2 to 4, the first with an absence of 10 minutes, on an earlier commit.
+- Kafka 4.3.2 with a standalone Connect worker and the example's properties: the snapshot, an update, a deletion and an insertion arrived in the topic.
+
+PostgreSQL's own `CREATE SUBSCRIPTION` was left unsupported. Its initial copy compares the positions of two slots, which can differ just after a large transaction.
