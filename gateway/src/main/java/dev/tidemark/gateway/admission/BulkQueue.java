@@ -20,7 +20,10 @@ public final class BulkQueue {
 
     BulkQueue(long maxWaitMillis, MemoryPool memory, MeterRegistry meters) {
         head = new CapacityPool("delayed bulk writes", 1, maxWaitMillis, memory, meters);
-        meters.gauge("tidemark.gateway.bulk.limit.bytes.per.second", limit, BulkRateLimit::getBytesPerSecond);
+        meters.gauge(
+                "tidemark.gateway.bulk.limit.bytes.per.second",
+                limit,
+                current -> current.getBytesPerSecond(System.nanoTime()));
     }
 
     public BulkRateLimit getLimit() {

@@ -102,9 +102,11 @@ public final class BulkRateLimit {
         return 0;
     }
 
-    /** Returns the limit, which is infinite while there is none. */
-    synchronized double getBytesPerSecond() {
-        return bytesPerNano * TimeUnit.SECONDS.toNanos(1);
+    /** Returns the limit for the next write, or 0 if there is none. */
+    synchronized double getBytesPerSecond(long nowNanos) {
+        return bytesPerNano == UNLIMITED || nowNanos - periodStartNanos > 2 * MAX_PERIOD_NANOS
+                ? 0
+                : bytesPerNano * TimeUnit.SECONDS.toNanos(1);
     }
 
     private void adjustRate(long periodNanos) {

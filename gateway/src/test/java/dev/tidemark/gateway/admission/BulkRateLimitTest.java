@@ -69,12 +69,15 @@ class BulkRateLimitTest {
     @Test
     void limitEndsWithThePointStatements() {
         simulateSeconds(3);
-        assertThat(limit.getBytesPerSecond()).isFinite();
+        assertThat(limit.getBytesPerSecond(nowNanos)).isPositive();
+        assertThat(limit.getBytesPerSecond(nowNanos + 2_000 * MILLISECOND_NANOS))
+                .as("after the last bulk write")
+                .isZero();
 
         pointStatementsPerSecond = 0;
         simulateSeconds(2);
 
-        assertThat(limit.getBytesPerSecond()).isInfinite();
+        assertThat(limit.getBytesPerSecond(nowNanos)).isZero();
     }
 
     @Test
@@ -83,7 +86,7 @@ class BulkRateLimitTest {
         idleSessionCount = 30;
         simulateSeconds(10);
 
-        assertThat(limit.getBytesPerSecond()).isInfinite();
+        assertThat(limit.getBytesPerSecond(nowNanos)).isZero();
     }
 
     @Test
