@@ -36,6 +36,7 @@ Reading also suggested that the feed could send a key's INSERT before its DELETE
 | Frames, grouping sets, MERGE | Over 2,400 random statements |
 | Look-ups, lists of 17,500 keys, plain aggregates | 4,206 statements on one node |
 | Privileges | 780 pairs of a statement and a grant |
+| Generated columns | One script of about 60 statements on one node, with the same output as PostgreSQL 18. No concurrency or faults |
 
 ## Starvation
 
@@ -43,7 +44,7 @@ With the default timeout, four runs of the history checker ended with `starvatio
 The others were pipelines of over 20 contended statements, on the new code, at 20 to 60 checked statements per second. The runs of the upgrade and the shards above therefore used a timeout of 600 s or more, and show nothing about progress.
 An earlier upgrade shared its cores with three other clusters and a build, and ended with `no_recovery`.
 
-A node needed 60 to 74 s for its second and later recoveries from an empty disk on 29c0bd26. On the new code, at four times the rate limit, one from a corrupt disk took 118 s; the checker's limit is 120 s.
+A node needed 60 to 74 s for its second and later recoveries from an empty disk on 29c0bd26. The new code needed 62 and 74 s at the same rate. At four times the rate limit, one from a corrupt disk took 118 s; the checker's limit is 120 s.
 
 ## Not tested
 
