@@ -1,5 +1,6 @@
 CREATE SEQUENCE tender_numbers START WITH 100 INCREMENT BY 50;
-CREATE TABLE carriers (id serial PRIMARY KEY, name varchar(40) NOT NULL UNIQUE, rate numeric(5, 2) DEFAULT 1 CHECK (rate > 0), tags text[]);
+CREATE TABLE carriers (id serial PRIMARY KEY, name varchar(40) NOT NULL UNIQUE, rate numeric(5, 2) DEFAULT 1 CHECK (rate > 0), tags text[],
+    code text GENERATED ALWAYS AS (upper(name)) STORED);
 CREATE TABLE tenders (
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     number bigint NOT NULL DEFAULT nextval('tender_numbers'),

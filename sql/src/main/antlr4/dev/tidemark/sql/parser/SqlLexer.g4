@@ -46,7 +46,7 @@ UPDATE: 'update'; USER: 'user'; USING: 'using'; VACUUM: 'vacuum'; VALUE: 'value'
 VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN: 'when'; WHERE: 'where';
 WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
 DATABASE: 'database'; GRANT: 'grant'; NOLOGIN: 'nologin'; PRIVILEGES: 'privileges'; RESTRICTED: 'restricted'; REVOKE: 'revoke';
-SCHEMA: 'schema'; SEQUENCES: 'sequences';
+SCHEMA: 'schema'; SEQUENCES: 'sequences'; STORED: 'stored'; VIRTUAL: 'virtual';
 OWNED: 'owned'; OWNER: 'owner'; SEQUENCE: 'sequence';
 ACTION: 'action'; INITIALLY: 'initially'; MATCH: 'match'; SIMPLE: 'simple'; VALID: 'valid'; VALIDATE: 'validate';
 CURRENT: 'current'; FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; MATCHED: 'matched'; MERGE: 'merge';

@@ -99,6 +99,7 @@ columnConstraint
         | reference
         | CHECK '(' expression ')'
         | identity
+        | GENERATED ALWAYS AS '(' generation=expression ')' (STORED | VIRTUAL)?
         )
     ;
 identity: GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')?;
@@ -303,5 +304,5 @@ unreservedKeyword
     | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
     | NOREPLICATION | PUBLICATION | REPLICA | REPLICATION | SNAPSHOT | TABLES
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL | OWNED | OWNER | SEQUENCE
-    | DATABASE | GRANT | NOLOGIN | PRIVILEGES | RESTRICTED | REVOKE | SCHEMA | SEQUENCES
+    | DATABASE | GRANT | NOLOGIN | PRIVILEGES | RESTRICTED | REVOKE | SCHEMA | SEQUENCES | STORED | VIRTUAL
     ;

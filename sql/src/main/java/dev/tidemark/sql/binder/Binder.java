@@ -9,6 +9,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.function.ConstantFolder;
@@ -201,6 +202,18 @@ public final class Binder {
         }
         checkReadsNoNames(castCount, "a check constraint");
         return ConstantFolder.foldConstants(predicate);
+    }
+
+    /** Binds the expression of the generated {@code column} of {@code table}, for the catalog. Its columns are positions. */
+    public Expression bindGeneration(ExpressionNode node, TableDefinition table, ColumnDefinition column) {
+        int castCount = context.getSchemaTracker().getCastCount();
+        Expression value = context.castForColumn(
+                createRowBinder(table, "generation expressions").bind(node), column);
+        checkReadsNoNames(castCount, "a generation expression");
+        if (Expressions.isVolatile(value) || Expressions.containsNode(value, Intrinsics::readsContext)) {
+            throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+        }
+        return ConstantFolder.foldConstants(value);
     }
 
     /** Returns the type of the USING clause {@code node} of a column of {@code table}, and throws unless it depends on one row alone. */

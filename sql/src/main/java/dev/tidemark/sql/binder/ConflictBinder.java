@@ -263,6 +263,10 @@ final class ConflictBinder {
 
     /** Returns false if each column of the key is unassigned, or gets its own value from the existing or the proposed row. */
     private boolean mayChangeKey() {
+        if (keys.getFirst().stream()
+                .anyMatch(position -> table.columns().get(position).isGenerated())) {
+            return true;
+        }
         List<String> keyNames = keys.getFirst().stream()
                 .map(position -> table.columns().get(position).name())
                 .toList();
@@ -359,7 +363,7 @@ final class ConflictBinder {
                 target.bindAssignments(node.assignments(), createBinder("UPDATE", joined.columns()));
         UnaryOperator<Expression> deferral = createErrorDeferral();
         assigned.replaceAll((_, value) -> deferral.apply(value));
-        return assigned;
+        return target.addGeneratedValues(assigned, getExistingColumns(joined));
     }
 
     /** A row that is inserted evaluates neither SET nor WHERE. */

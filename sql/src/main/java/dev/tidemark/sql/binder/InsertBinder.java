@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Binds INSERT and COPY FROM: converts the given values, and completes each row with defaults. */
@@ -178,13 +179,11 @@ final class InsertBinder {
     }
 
     private Projection completeRows(Relation rows) {
+        Map<Integer, Expression> row = new TreeMap<>(values);
+        IntStream.range(0, table.columns().size())
+                .forEach(position -> row.computeIfAbsent(position, _ -> target.createDefault(position, defaultBinder)));
         return target.computeRow(
-                rows,
-                IntStream.range(0, table.columns().size())
-                        .mapToObj(position -> values.get(position) instanceof Expression value
-                                ? value
-                                : target.createDefault(position, defaultBinder))
-                        .toList());
+                rows, List.copyOf(target.addGeneratedValues(row, List.of()).values()));
     }
 
     private BoundWrite finishInsert(Projection row) {

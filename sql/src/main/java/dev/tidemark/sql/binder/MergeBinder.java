@@ -185,7 +185,7 @@ final class MergeBinder {
                 ? bindInsertedValues(clause, binder)
                 : target.bindAssignments(clause.assignments(), binder);
         values.replaceAll((_, value) -> deferErrors(value));
-        return values;
+        return target.addGeneratedValues(values, scan.columns());
     }
 
     private Map<Integer, Expression> bindInsertedValues(DataStatement.MergeClause clause, ExpressionBinder binder) {

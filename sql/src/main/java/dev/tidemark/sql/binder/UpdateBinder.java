@@ -58,8 +58,9 @@ final class UpdateBinder {
     BoundWrite bindUpdate(List<DataStatement.Assignment> assignments) {
         target.requirePrivilege(Privilege.UPDATE);
         target.inferReturningTypes(scan.columns(), others.fields());
-        Map<Integer, Expression> assigned =
-                target.bindAssignments(assignments, target.createBinder("UPDATE", fields, getRowIdentity()));
+        Map<Integer, Expression> assigned = target.addGeneratedValues(
+                target.bindAssignments(assignments, target.createBinder("UPDATE", fields, getRowIdentity())),
+                scan.columns());
         Projection newRow = target.computeRow(
                 matches,
                 IntStream.range(0, scan.columns().size())

@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.logical.Projection;
@@ -111,7 +112,8 @@ final class WriteTarget {
             return Intrinsics.createRowId(deferred.addOrdinal(null));
         }
         ColumnDefaults.checkUsable(table, column);
-        return column.defaultValue() == null
+        // A generated column gets its value from addGeneratedValues.
+        return column.defaultValue() == null || column.isGenerated()
                 ? new Constant(null, column.type())
                 : SessionCalls.expandStoredCalls(
                         binder.seedVolatileCalls(column.defaultValue()), context.getCatalog(), deferred);
@@ -131,11 +133,14 @@ final class WriteTarget {
 
     Expression convertInsertedValue(int position, Expression value, boolean overridesSystemValue) {
         ColumnDefinition column = table.columns().get(position);
-        if (column.generatedAlways() && !overridesSystemValue) {
+        if (column.isGenerated() || (column.generatedAlways() && !overridesSystemValue)) {
             throw SqlError.of(
                             SqlState.GENERATED_ALWAYS,
                             "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"")
-                    .withHint("Use OVERRIDING SYSTEM VALUE to override.")
+                    .withHint(
+                            column.isGenerated()
+                                    ? "It is a generated column."
+                                    : "Use OVERRIDING SYSTEM VALUE to override.")
                     .toException();
         }
         return context.castForColumn(value, column);
@@ -204,6 +209,24 @@ final class WriteTarget {
     /** See {@link SessionCalls#expandSequenceCalls}. */
     Expression expandSequenceCalls(Expression value) {
         return context.getSessionCalls().expandSequenceCalls(value, context, deferred);
+    }
+
+    /**
+     * Adds to {@code values}, the new values by position, the generated columns that they name or affect.
+     *
+     * @param oldRow supplies the columns that {@code values} lacks
+     */
+    Map<Integer, Expression> addGeneratedValues(Map<Integer, Expression> values, List<Column> oldRow) {
+        for (int position = 0; position < table.columns().size(); position++) {
+            ColumnDefinition column = table.columns().get(position);
+            if (column.isGenerated() && (values.containsKey(position) || column.isGeneratedFrom(values.keySet()))) {
+                List<Expression> row = IntStream.range(0, table.columns().size())
+                        .mapToObj(index -> values.get(index) instanceof Expression value ? value : oldRow.get(index))
+                        .toList();
+                values.put(position, Expressions.substituteColumns(Objects.requireNonNull(column.defaultValue()), row));
+            }
+        }
+        return values;
     }
 
     /** Returns {@code relation} with a column for each of {@code values}. */

@@ -4,6 +4,8 @@ import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue the value of this column in rows that were stored before it was added
  * @param sequenceId the sequence of an identity column
  * @param hidden whether no statement can name the column: it is the row id of a table without a primary key, or was dropped
- * @param generatedAlways whether an identity column refuses explicit values
+ * @param generatedAlways whether it refuses explicit values. Without a sequence, the column {@linkplain #isGenerated is generated}.
  * @param numbering how an identity column maps its sequence to values; null stands for {@link Numbering#DEFAULT}
  * @param wasNullable whether the column had no NOT NULL constraint at some earlier timestamp
  * @param serial whether the sequence is a default, which can be replaced, instead of an identity
@@ -67,6 +69,22 @@ public record ColumnDefinition(
 
     public static ColumnDefinition createHidden(String name, SqlType type) {
         return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false, null, null);
+    }
+
+    /** Returns whether each write computes it from the new row. {@link #defaultValue} is then that expression, whose columns are positions. */
+    public boolean isGenerated() {
+        return generatedAlways && sequenceId == null;
+    }
+
+    public ColumnDefinition withGeneration(Expression expression) {
+        return withSequence(null, true, false, null).withDefault(expression);
+    }
+
+    /** Returns whether it is generated from one of the columns at {@code positions}. */
+    public boolean isGeneratedFrom(Collection<Integer> positions) {
+        return isGenerated()
+                && defaultValue != null
+                && Expressions.collectColumns(defaultValue).stream().anyMatch(positions::contains);
     }
 
     public Numbering getNumbering() {

@@ -211,8 +211,8 @@ public final class DdlPlanner {
         }
         List<Definition.ColumnSpecification> columns =
                 Binder.describeColumns(query.names(), query.outputs(), query.origins()).stream()
-                        .map(column ->
-                                new Definition.ColumnSpecification(column.name(), column.type(), false, null, null))
+                        .map(column -> new Definition.ColumnSpecification(
+                                column.name(), column.type(), false, null, null, null))
                         .toList();
         String name = create.name().name();
         TableDefinition template = TableEditor.createTable(
@@ -287,6 +287,7 @@ public final class DdlPlanner {
             case Definition.Key _, Definition.SetType _, Definition.DropConstraint _, Definition.DropColumn _ -> true;
             case Definition.AddColumn add ->
                 add.column().identity() != null
+                        || add.column().generation() != null
                         || (add.column().defaultValue() != null
                                 && !(add.column().defaultValue() instanceof ExpressionNode.Literal))
                         || add.constraints().stream().anyMatch(DdlPlanner::mayNeedPendingTables);

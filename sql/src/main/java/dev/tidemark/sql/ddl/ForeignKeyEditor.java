@@ -112,6 +112,7 @@ final class ForeignKeyEditor {
 
     /** Keys are compared by their encoding, so it throws 42804 or 0A000 unless equal values of two paired columns have the same one. */
     private static void checkTypes(ForeignKey key, TableDefinition child, TableDefinition parent) {
+        GeneratedColumns.checkActions(key, child);
         for (int index = 0; index < key.columns().size(); index++) {
             ColumnDefinition column = child.columns().get(key.columns().get(index));
             ColumnDefinition parentColumn =

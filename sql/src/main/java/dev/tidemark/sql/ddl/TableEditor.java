@@ -65,6 +65,7 @@ final class TableEditor {
                 binder,
                 TableDefinition.create(catalog.allocateId(), name, TableKind.BASE, List.of(), List.of(), ""));
         columns.forEach(column -> editor.appendColumn(editor.defineColumn(column)));
+        editor.table = GeneratedColumns.bindGenerations(editor.table, columns, binder);
         if (primaryKey == null) {
             editor.appendColumn(TableRewrite.ROW_ID);
         }
@@ -232,6 +233,7 @@ final class TableEditor {
         ColumnDefinition column = defineColumn(add.column());
         Expression defaultValue = column.defaultValue();
         boolean isComputed = column.sequenceId() != null
+                || add.column().generation() != null
                 || (defaultValue != null
                         && (Expressions.isVolatile(defaultValue)
                                 || Expressions.containsNode(defaultValue, SessionFunctions::isCall)));
@@ -240,6 +242,7 @@ final class TableEditor {
                 : ExpressionCompiler.compile(defaultValue).evaluate(Row.EMPTY, context);
         rewrite.addColumn(table.columns().size(), column, isComputed);
         appendColumn(column.withMissingValue(missingValue));
+        updateTable(GeneratedColumns.bindGenerations(table, List.of(add.column()), binder));
         if (column.notNull() && missingValue == null) {
             requireNotNull(table.columns().size() - 1);
         }
@@ -253,6 +256,7 @@ final class TableEditor {
             return;
         }
         int position = RelationNames.getColumn(table, drop.name());
+        GeneratedColumns.checkMayDrop(table, position, drop.cascade());
         if (table.primaryKey().contains(position)) {
             dropConstraint(table.primaryKeyName(), false, drop.cascade());
         }
@@ -279,6 +283,7 @@ final class TableEditor {
     private void setType(Definition.SetType set) {
         int position = RelationNames.getColumn(table, set.columnName());
         getDependentViews().checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
+        GeneratedColumns.checkMayChangeType(table, position);
         if (ColumnChanges.keepsStoredValues(table, position, set)) {
             replaceColumn(position, column -> ColumnChanges.widenType(column, set.type()));
         } else {
@@ -329,6 +334,9 @@ final class TableEditor {
     private void setDefault(Definition.SetDefault set) {
         int position = RelationNames.getColumn(table, set.columnName());
         ColumnChanges.checkNotIdentity(table, position);
+        if (table.columns().get(position).isGenerated()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + set.columnName() + "\" is a generated column");
+        }
         ExpressionNode value = set.value();
         replaceColumn(
                 position,

@@ -196,6 +196,9 @@ final class TableRewrite {
         List<QueryNode.SelectItem> values = new ArrayList<>();
         for (int position : RelationNames.getColumns(target, List.of())) {
             ColumnDefinition column = columns.get(position);
+            if (column.isGenerated()) {
+                continue;
+            }
             if (addedColumns.get(position) instanceof ColumnDefinition added) {
                 columns.set(
                         position,

@@ -234,7 +234,11 @@ final class DataStatementBuilder {
         List<String> columnNames = Tokens.getNames(context.nameList());
         if (context.TO() != null) {
             return new DataStatement.CopyOut(
-                    buildSource(context.subquery(), context.qualifiedName(), columnNames), options);
+                    buildSource(context.subquery(), context.qualifiedName(), columnNames),
+                    context.subquery() == null && columnNames.isEmpty()
+                            ? Tokens.getQualifiedName(context.qualifiedName())
+                            : null,
+                    options);
         }
         if (context.subquery() != null) {
             throw Tokens.createSyntaxError("syntax error", context.direction);

@@ -196,6 +196,7 @@ final class DefinitionBuilder {
         Definition.Identity identity = serialType == null ? null : Definition.Identity.SERIAL;
         Set<Boolean> notNullDeclarations = new HashSet<>();
         ExpressionNode defaultValue = null;
+        ExpressionNode generation = null;
         for (ColumnConstraintContext constraint : context.columnConstraint()) {
             String constraintName = Tokens.findName(constraint.identifier());
             if (constraint.NULL() != null) {
@@ -211,9 +212,11 @@ final class DefinitionBuilder {
                         ReferenceBuilder.buildReference(constraintName, List.of(name), constraint.reference(), true));
             } else if (constraint.PRIMARY() != null || constraint.UNIQUE() != null) {
                 constraints.add(new Definition.Key(constraintName, constraint.PRIMARY() != null, List.of(name)));
-            } else if (defaultValue != null || identity != null) {
+            } else if (defaultValue != null || identity != null || generation != null) {
                 throw new SqlException(
                         SqlState.SYNTAX_ERROR, "multiple default values specified for column \"" + name + "\"");
+            } else if (constraint.generation != null) {
+                generation = expressions.buildExpression(constraint.generation);
             } else if (constraint.identity() != null) {
                 identity = SequenceBuilder.buildIdentity(constraint.identity());
             } else {
@@ -230,7 +233,7 @@ final class DefinitionBuilder {
         SqlType type = serialType != null ? serialType : TypeBuilder.buildType(context.typeName());
 
         return new Definition.ColumnSpecification(
-                name, type, notNullDeclarations.contains(true), defaultValue, identity);
+                name, type, notNullDeclarations.contains(true), defaultValue, identity, generation);
     }
 
     private Definition.Constraint buildConstraint(TableConstraintContext context) {

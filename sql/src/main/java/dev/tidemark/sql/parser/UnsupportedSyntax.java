@@ -52,7 +52,6 @@ TABLESPACE VALID""".split(" "));
                     "a deferrable constraint other than a foreign key"),
             new Feature("@?NOT @?(VALID|ENFORCED)", "a constraint that is not validated or not enforced"),
             new Feature("@NULLS (NOT )?DISTINCT", "NULLS [NOT] DISTINCT"),
-            new Feature("ALWAYS AS @\\(", "a generated column"),
             new Feature("OVERRIDING @USER", "OVERRIDING USER VALUE"),
             new Feature("@PARTITION (BY|OF)", "declarative partitioning"),
             new Feature("@INHERITS", "table inheritance"),

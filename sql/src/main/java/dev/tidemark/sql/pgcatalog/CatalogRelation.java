@@ -35,9 +35,31 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code pg_class.relkind}
  * @param columns the visible columns; the attribute number of each is its index plus 1
  * @param indexes the indexes on this relation
+ * @param storedColumns all columns, by position
  */
 record CatalogRelation(
-        long oid, String name, String kind, List<ColumnDefinition> columns, List<Index> indexes, List<Check> checks) {
+        long oid,
+        String name,
+        String kind,
+        List<ColumnDefinition> columns,
+        List<Index> indexes,
+        List<Check> checks,
+        List<ColumnDefinition> storedColumns) {
+    CatalogRelation(
+            long oid,
+            String name,
+            String kind,
+            List<ColumnDefinition> columns,
+            List<Index> indexes,
+            List<Check> checks) {
+        this(oid, name, kind, columns, indexes, checks, columns);
+    }
+
+    @Nullable
+    String formatDefault(ColumnDefinition column) {
+        return column.defaultValue() == null ? null : formatPredicate(column.defaultValue(), storedColumns);
+    }
+
     /**
      * @param columns columns of the indexed relation
      * @param keys the direction of each of {@code columns}, or empty if all ascend
@@ -151,7 +173,8 @@ record CatalogRelation(
                 "r",
                 columns.stream().filter(column -> !column.hidden()).toList(),
                 indexes,
-                checks);
+                checks,
+                columns);
     }
 
     private static CatalogRelation describeView(ViewDefinition view) {

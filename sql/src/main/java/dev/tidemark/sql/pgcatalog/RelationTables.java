@@ -11,8 +11,6 @@ import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
@@ -53,9 +51,9 @@ final class RelationTables {
                         }),
                 defineTable(
                         "pg_attribute",
-                        "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, attnotnull bool, atthasdef bool, attidentity \"char\"",
+                        "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, attnotnull bool, atthasdef bool, attidentity \"char\", attgenerated \"char\"",
                         """
-                        attgenerated "char"=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attcollation oid=0, attstorage "char"=p,
+                         attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attcollation oid=0, attstorage "char"=p,
                         attcompression "char"=, attstattarget int2, attacl _text, attoptions _text, attfdwoptions _text""",
                         catalog -> describeColumns(listAll.apply(catalog), RelationTables::describeAttribute)),
                 defineTable(
@@ -147,18 +145,16 @@ final class RelationTables {
                 TypeNames.getTypeModifier(type),
                 type.isArray() ? 1 : 0,
                 column.notNull(),
-                formatDefault(column) != null,
-                identity);
+                relation.formatDefault(column) != null,
+                identity,
+                column.isGenerated() ? "s" : "");
     }
 
     private static @Nullable Object[] describeDefault(CatalogRelation relation, int index) {
         return listValues(
-                relation.oid(), index + 1, formatDefault(relation.columns().get(index)));
-    }
-
-    private static @Nullable String formatDefault(ColumnDefinition column) {
-        Expression value = column.defaultValue();
-        return value == null ? null : ExpressionPrinter.printExpression(value, _ -> "?");
+                relation.oid(),
+                index + 1,
+                relation.formatDefault(relation.columns().get(index)));
     }
 
     private static @Nullable Object[] describeIndex(CatalogRelation relation, CatalogRelation.Index index) {

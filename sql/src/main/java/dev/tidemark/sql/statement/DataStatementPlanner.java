@@ -130,7 +130,7 @@ final class DataStatementPlanner {
             case DataStatement.SetConstraints set -> planSetConstraints(set);
             case DataStatement.CopyIn copy -> planCopyIn(copy);
             case DataStatement.CopyOut copy -> {
-                BoundQuery query = bindRead(copy.query());
+                BoundQuery query = bindRead(GeneratedCopies.selectSource(context.getCatalog(), copy));
                 yield new Action.CopyOut(
                         planQuery(query), describeColumns(query), CopyOptions.parseOptions(copy.options()));
             }
@@ -365,7 +365,7 @@ final class DataStatementPlanner {
 
     private Action planCopyIn(DataStatement.CopyIn copy) {
         TableDefinition table = RelationNames.getTable(context.getCatalog(), copy.table());
-        List<Integer> positions = RelationNames.getColumns(table, copy.columnNames());
+        List<Integer> positions = GeneratedCopies.listColumns(table, copy.columnNames());
         List<ResultColumn> inputColumns = positions.stream()
                 .map(table.columns()::get)
                 .map(column -> new ResultColumn(column.name(), column.type()))

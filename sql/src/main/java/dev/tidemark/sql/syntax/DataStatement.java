@@ -64,7 +64,9 @@ public sealed interface DataStatement extends StatementNode {
     record CopyIn(QualifiedName table, List<String> columnNames, Map<String, List<String>> options)
             implements DataStatement {}
 
-    record CopyOut(QueryNode query, Map<String, List<String>> options) implements DataStatement {}
+    /** {@code wholeTable} is present if the statement names a relation without a list of columns. */
+    record CopyOut(QueryNode query, @Nullable QualifiedName wholeTable, Map<String, List<String>> options)
+            implements DataStatement {}
 
     record Explain(DataStatement statement, boolean analyze) implements DataStatement {}
 

@@ -156,7 +156,8 @@ public sealed interface Definition extends StatementNode {
             SqlType type,
             boolean notNull,
             @Nullable ExpressionNode defaultValue,
-            @Nullable Identity identity) {}
+            @Nullable Identity identity,
+            @Nullable ExpressionNode generation) {}
 
     /** One action of ALTER TABLE. */
     sealed interface Alteration {

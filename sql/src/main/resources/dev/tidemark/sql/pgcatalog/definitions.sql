@@ -118,7 +118,7 @@ CREATE VIEW information_schema.views AS
 
 CREATE VIEW information_schema.columns AS
     SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, a.attname AS column_name,
-        a.attnum::int4 AS ordinal_position, d.adbin AS column_default, CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+        a.attnum::int4 AS ordinal_position, CASE a.attgenerated WHEN '' THEN d.adbin END AS column_default, CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
         CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
         information_schema._pg_char_max_length(t.oid, a.atttypmod) AS character_maximum_length,
         CASE WHEN t.typname IN ('text', 'varchar', 'bpchar') THEN coalesce((nullif(a.atttypmod, -1) - 4) * 4, 1 << 30) END AS character_octet_length,
@@ -136,7 +136,8 @@ CREATE VIEW information_schema.columns AS
         a.attnum::text AS dtd_identifier, 'NO' AS is_self_referencing, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
         CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, s.seqstart::text AS identity_start,
         s.seqincrement::text AS identity_increment, s.seqmax::text AS identity_maximum, s.seqmin::text AS identity_minimum,
-        CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END AS identity_cycle, 'NEVER' AS is_generated, NULL::text AS generation_expression,
+        CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END AS identity_cycle, CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
+        CASE WHEN a.attgenerated <> '' THEN d.adbin END AS generation_expression,
         CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
@@ -191,7 +192,7 @@ CREATE VIEW information_schema.sequences AS
     FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid LEFT JOIN pg_catalog.pg_depend d ON d.objid = s.seqrelid
     WHERE d.deptype IS DISTINCT FROM 'i';
 
--- There are no generated columns or user-defined functions.
+-- The inputs of generated columns are not listed, and there are no user-defined functions.
 CREATE VIEW information_schema.column_column_usage AS
     SELECT NULL::name AS table_catalog, NULL::name AS table_schema, NULL::name AS table_name, NULL::name AS column_name,
         NULL::name AS dependent_column

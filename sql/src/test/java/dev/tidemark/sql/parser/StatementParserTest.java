@@ -104,7 +104,7 @@ class StatementParserTest {
             CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)        | not enforced
             CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT)         | NULLS
             CREATE TABLE t (a int, EXCLUDE USING gist (a WITH =))    | exclusion
-            CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)    | generated column
+            ALTER TABLE t ALTER a DROP EXPRESSION                    | EXPRESSION
             CREATE TABLE t (a int) PARTITION BY RANGE (a)            | partitioning
             CREATE TEMP TABLE t (a int)                              | TEMP TABLE
             CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial

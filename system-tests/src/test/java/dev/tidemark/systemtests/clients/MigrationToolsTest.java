@@ -155,6 +155,10 @@ class MigrationToolsTest {
             "DELETE FROM carriers WHERE id = 1",
             "SELECT count(*) FROM open_tenders"
         };
+        assertThat(runPsql(toLibpqUrl(url), "COPY carriers TO STDOUT").lines())
+                .containsExactlyInAnyOrderElementsOf(runPsql(toLibpqUrl(sourceUrl), "COPY carriers TO STDOUT")
+                        .lines()
+                        .toList());
         assertThat(runPsql(toLibpqUrl(url), writes)).isEqualTo(runPsql(toLibpqUrl(sourceUrl), writes));
         assertThat(runPsql(toLibpqUrl(url), "EXPLAIN SELECT * FROM tenders WHERE id = 7"))
                 .contains("Key lookup on tenders");

@@ -35,6 +35,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "analytics.sql, false",
         "analytics.sql, true",
         "rewrites.sql, false",
+        "generated-columns.sql, false",
         "privileges.sql, false",
         "sequences.sql, false",
         "sequences.sql, true",
