@@ -35,3 +35,25 @@ so the final check never has to find a key again in another catalog.
 | A new table, filled by one INSERT (chosen) | Staging, catch-up and the checks of keys exist. The INSERT is planned against the catalog before the change, in which the pending table has its unique constraints but no foreign keys |
 
 Views are planned again from their `ViewCreation`, under new ids: with the old ids, `AS OF` would read their empty new storage instead of being refused.
+
+## Timings
+
+Two alternating runs of one psycopg session, against three nodes of 2,000 MB and one PostgreSQL 18. All shared four cores of a machine with a load average near 90, so only the ratios mean much.
+
+| | Tidemark | PostgreSQL |
+|---|---|---|
+| `SELECT nextval`, median | 3.1, 2.3 ms | 0.04, 0.10 ms |
+| Advisory lock and unlock, median | 12.3, 8.7 ms | 0.09, 0.19 ms |
+| A block of three DDL statements and an INSERT, then DROP TABLE, median | 71, 59 ms | 5.3, 6.6 ms |
+| INSERT of 1,000,000 rows with `nextval` | 7.5, 10.5 s | 1.5, 1.5 s |
+| `ADD PRIMARY KEY` of those rows | 12.8, 6.9 s | 0.39, 0.27 s |
+| `TYPE ... USING` | 9.1, 3.8 s | 1.05, 0.80 s |
+| `TYPE` inside BEGIN | 53000 after 30 s | 1.3, 1.4 s |
+
+The last row is no fault of the rewrite: `INSERT ... SELECT` of the same rows inside BEGIN fails alike. A block keeps up to 500,000 updates for its later statements, which is more than the 105 MiB that
+such a node has for statements, and `ChangeRouter` waits for memory instead of releasing them. A query's `nextval` takes two calls to the leader, one of them for the catalog.
+
+## Generated columns
+
+A generated column is one that is `generatedAlways` without a sequence, and its default is the expression. The binder substitutes the new values into it, so plans, folds and stored formats needed no change.
+An UPDATE computes it only if it assigns an input, which keeps other updates in place. The actions of foreign keys bypass the binder, so they may not assign its inputs.

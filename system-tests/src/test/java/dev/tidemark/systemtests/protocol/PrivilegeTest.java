@@ -53,6 +53,14 @@ class PrivilegeTest extends ProtocolFixture {
     }
 
     @Test
+    void contendedKeysNeedARoleThatReadsEveryTable() {
+        administer("GRANT ALL ON t TO driver");
+        assertThat(driver.runQuery("SELECT * FROM tidemark.contended_keys")).endsWith(DENIED);
+        administer("ALTER USER driver READ ONLY");
+        assertThat(driver.runQuery("SELECT * FROM tidemark.contended_keys")).doesNotContain("E(");
+    }
+
+    @Test
     void copyFromNeedsInsert() {
         assertThat(driver.runQuery("COPY t FROM STDIN")).isEqualTo(DENIED);
     }
