@@ -51,7 +51,7 @@ Two alternating runs of one psycopg session, against three nodes of 2,000 MB and
 | `TYPE` inside BEGIN | 53000 after 30 s | 1.3, 1.4 s |
 
 The last row is no fault of the rewrite: `INSERT ... SELECT` of the same rows inside BEGIN fails alike. A block keeps up to 500,000 updates for its later statements, which is more than the 105 MiB that
-such a node has for statements, and `ChangeRouter` waits for memory instead of releasing them. A query's `nextval` takes two calls to the leader, one of them for the catalog.
+such a node has for statements, and `ChangeRouter` waits for memory instead of releasing them. With one node of 7,000 MB, the same statement inside BEGIN took 2.6 and 3.1 s. A query's `nextval` takes two calls to the leader, one of them for the catalog.
 
 ## Generated columns
 

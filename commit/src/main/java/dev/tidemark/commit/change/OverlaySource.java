@@ -17,6 +17,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -114,7 +115,11 @@ record OverlaySource(DataSource committed, Catalog catalog, long currentTimestam
                 && !(committed instanceof SpilledWrites.Source spilled && spilled.coversTable(table.id()))) {
             throw SqlError.of(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "cannot read table \"" + table.name() + "\" in a transaction that has written more than "
+                            "cannot read "
+                                    + (table.kind() == TableKind.SYSTEM
+                                            ? "a new or rewritten table"
+                                            : "table \"" + table.name() + "\"")
+                                    + " in a transaction that has written more than "
                                     + Limits.MAX_READABLE_WRITE_ROWS + " rows or " + Limits.MAX_READABLE_WRITE_BYTES
                                     + " bytes")
                     .withHint("Commit the large write first.")
