@@ -21,6 +21,9 @@ An earlier attempt planned every statement with the catalog of the snapshot. A w
 `SnapshotColumns` instead takes the latest catalog, and restores only the names and the visibility of columns. A statement that shows no changed column has the same plan under both, and commits.
 One that does can be answered, and the commit plans it again without the restored columns.
 
+At first that applied to every statement, which broke blocks that PostgreSQL and 0.4.0 run: one that first uses a table after its ADD COLUMN, and writes the new column. A write, or a query that
+only the latest columns can plan, now ends the restoration. PostgreSQL's own rule, the columns at the first use of each table, would also let such a write keep its columns; it is not built.
+
 ## Foreign keys
 
 A deferred check could outlive its key or its table. PostgreSQL refuses such DDL with 55006. Here the DDL first runs the pending checks of the keys that it drops or replaces, for the last time,

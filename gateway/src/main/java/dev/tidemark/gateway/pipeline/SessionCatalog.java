@@ -13,7 +13,7 @@ public final class SessionCatalog {
     /** Present from the first DDL of the open transaction until its commit. */
     private @Nullable TransactionCatalog edits;
 
-    /** Present from the start of a transaction until its first DDL or its commit, both of which apply to the latest columns. */
+    /** Present from the start of a transaction until {@link #useLatestColumns}, its first DDL or its commit. */
     private @Nullable SnapshotColumns columns;
 
     /** Returns what turns a shared catalog into that of the next statement. It throws 40001 if the transaction's DDL conflicts with it. */
@@ -34,6 +34,11 @@ public final class SessionCatalog {
     /** Returns those of {@code namedColumns} whose names may have had another meaning at the snapshot. */
     public Map<Integer, Set<Integer>> selectUnresolvedNames(Map<Integer, Set<Integer>> namedColumns) {
         return columns == null ? namedColumns : columns.removeRestoredColumns(namedColumns);
+    }
+
+    /** Gives the rest of the transaction the latest columns. A write needs them, because it can commit only with the plan that they give it. */
+    public void useLatestColumns() {
+        columns = null;
     }
 
     /** Returns the result of the open transaction's DDL, or null if there is none. */

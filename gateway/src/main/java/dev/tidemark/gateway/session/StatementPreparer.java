@@ -182,10 +182,14 @@ final class StatementPreparer {
     /** See {@link SessionCatalog#getResolver}. ROLLBACK must not fail by a conflict, and a subscription or a read of the past is no part of its transaction. */
     UnaryOperator<Catalog> getResolver(ParsedStatement parsed) {
         return switch (parsed.kind()) {
-            case QUERY, BLIND_WRITE, READ_DEPENDENT_WRITE ->
+            case QUERY ->
                 readsPast(parsed)
                         ? UnaryOperator.identity()
                         : resources.catalog().getResolver();
+            case BLIND_WRITE, READ_DEPENDENT_WRITE -> {
+                resources.catalog().useLatestColumns();
+                yield resources.catalog().getResolver();
+            }
             case SESSION, DDL, SUBSCRIBE -> UnaryOperator.identity();
         };
     }
@@ -204,7 +208,9 @@ final class StatementPreparer {
     /** Prepares {@code text} with a plan that it shares with texts that differ in their literals, or returns null. */
     private @Nullable PreparedStatement tryPrepareNormalized(String text, long planBytes) {
         LiteralNormalizer.Normalized normalized = LiteralNormalizer.normalize(text);
-        if (normalized == null || machine.isFailed()) {
+        if (normalized == null
+                || machine.isFailed()
+                || resources.catalog().hasEarlierColumns(resources.coordinator().getCatalog())) {
             return null;
         }
         try {
@@ -318,12 +324,11 @@ final class StatementPreparer {
                     failure = latestFailure;
                 }
             }
-            if (failure.getState() == SqlState.UNDEFINED_COLUMN
-                    && resources.catalog().hasEarlierColumns(latest)
+            if (resources.catalog().hasEarlierColumns(latest)
                     && !CatalogDependencies.hasSameError(failure.getError(), unresolvedPlanner, latest)) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access: at the snapshot of the transaction, " + failure.getMessage());
+                // The statement was written for the later columns.
+                resources.catalog().useLatestColumns();
+                return planWithFreshCatalog(parsed, text, unresolvedPlanner);
             }
             machine.recordPlanningError(
                     failure.getError(),

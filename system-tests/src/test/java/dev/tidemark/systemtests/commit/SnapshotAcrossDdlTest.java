@@ -101,7 +101,7 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
                 "DROP note",
                 "ADD lanes int NOT NULL DEFAULT 7"
             })
-    void blockKeepsTheColumnsOfItsSnapshotAndCannotCommitAWriteThatShowedThem(String alterations) throws SQLException {
+    void queriesKeepTheColumnsOfTheirSnapshotAndNoWriteCommitsWithThem(String alterations) throws SQLException {
         String query = "SELECT *, note FROM docks WHERE id = 1";
         String columnQuery =
                 "SELECT string_agg(attname, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'docks'::regclass AND attnum > 0";
@@ -115,9 +115,7 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
 
             assertThat(listRows(session, query)).hasToString("[[1, 10, 1, 0, 0]]");
             assertThat(listRows(session, columnQuery)).hasToString("[[id load door note]]");
-            assertThat(listRows(session, "UPDATE docks SET load = 0 WHERE id = 1 RETURNING *"))
-                    .hasToString("[[1, 0, 1, 0]]");
-            assertSqlState(() -> executeAll(session, "COMMIT"), "40001");
+            assertSqlState(() -> executeAll(session, "UPDATE docks SET load = 0", "COMMIT"), "40001");
         }
     }
 
@@ -132,14 +130,10 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
                     "ALTER TABLE docks DROP note, ADD lanes int NOT NULL DEFAULT 7",
                     "ALTER TABLE docks ALTER lanes SET DEFAULT 8");
 
-            executeAll(session, "SAVEPOINT attempt");
-            assertSqlState(() -> listRows(session, "SELECT lanes FROM docks"), "40001");
+            assertThat(listRows(session, "SELECT lanes FROM docks WHERE id = 1"))
+                    .hasToString("[[7]]");
             executeAll(
-                    session,
-                    "ROLLBACK TO attempt",
-                    "INSERT INTO docks VALUES (5, 50, 3)",
-                    "UPDATE docks SET load = 0 WHERE id = 4",
-                    "COMMIT");
+                    session, "INSERT INTO docks VALUES (5, 50, 3)", "UPDATE docks SET load = 0 WHERE id = 4", "COMMIT");
 
             assertThat(listRows(other, "SELECT * FROM docks WHERE id >= 4 ORDER BY id"))
                     .hasToString("[[4, 0, 2, 7], [5, 50, 3, 8]]");
