@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
+import org.junit.jupiter.api.Test;
+
 import static dev.tidemark.gateway.transaction.CatchUpScenario.ROLLBACK;
 import static dev.tidemark.gateway.transaction.CatchUpScenario.SAVEPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,6 +141,23 @@ class ForeignKeyCatchUpTest {
             assertThat(report.error()).isNull();
             assertThat(report.statistics().attemptCount()).isEqualTo(1);
             assertThat(report.statistics().foldedUpdateCount()).isZero();
+        });
+    }
+
+    /** The deletion is the only concurrent change, so nothing else makes the sequencer look at the rows. */
+    @Test
+    void childFailsIfItsParentIsDeletedAfterTheCheck() {
+        ScriptedSession.runScript(new RequestLimits(8192, 1 << 20, 256), session -> {
+            session.executeElsewhere(
+                    "CREATE TABLE depots (id bigint PRIMARY KEY)",
+                    "CREATE TABLE docks (id bigint PRIMARY KEY, depot bigint REFERENCES depots)",
+                    "INSERT INTO depots VALUES (1)");
+            Transaction transaction = session.beginTransaction();
+            session.answerPipeline(transaction, "INSERT INTO docks VALUES (1, 1)");
+            session.executeElsewhere("DELETE FROM depots WHERE id = 1");
+
+            assertThat(session.commit(transaction).error()).isNotNull();
+            assertThat(session.queryRows("SELECT * FROM docks")).isEmpty();
         });
     }
 }
