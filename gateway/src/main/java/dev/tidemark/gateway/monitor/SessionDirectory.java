@@ -32,7 +32,6 @@ public final class SessionDirectory {
     private static final Endpoint<StatisticsRequest, StatisticsList> STATISTICS =
             Endpoint.of("gateway.statement-statistics", Lane.BULK, StatisticsRequest.class, StatisticsList.class);
 
-    private final StatementStatistics statistics = new StatementStatistics();
     private final SessionRegistry registry;
     private final Transport transport;
     private final Supplier<Topology> topology;
@@ -84,11 +83,6 @@ public final class SessionDirectory {
                         CompletableFuture.supplyAsync(() -> readLocalStatistics(request), Thread::startVirtualThread));
     }
 
-    /** Returns the statistics of this gateway. */
-    public StatementStatistics getStatistics() {
-        return statistics;
-    }
-
     /** Returns the statistics of the gateways that answer in time. */
     public List<StatementStatistics.Totals> gatherStatistics(StatisticsRequest request, Cancellation cancellation) {
         return callGateways(STATISTICS, request, _ -> true, cancellation).stream()
@@ -97,6 +91,7 @@ public final class SessionDirectory {
     }
 
     private StatisticsList readLocalStatistics(StatisticsRequest request) {
+        StatementStatistics statistics = registry.getStatistics();
         if (request.resets()) {
             statistics.clear();
         }

@@ -48,6 +48,7 @@ public final class SessionRegistry implements AutoCloseable {
     private final InstantSource clock;
     private final Map<Integer, SessionActivity> connections = new ConcurrentHashMap<>();
     private final AtomicLong connectionSequence = new AtomicLong();
+    private final StatementStatistics statistics = new StatementStatistics();
     private final Semaphore sessionSlots;
     private volatile boolean draining;
 
@@ -91,6 +92,10 @@ public final class SessionRegistry implements AutoCloseable {
 
     private static int createProcessId(int issuerId, long sequence) {
         return (issuerId << SEQUENCE_BITS | (int) (sequence & ((1 << SEQUENCE_BITS) - 1))) & Integer.MAX_VALUE;
+    }
+
+    public StatementStatistics getStatistics() {
+        return statistics;
     }
 
     public RandomGenerator getRandom() {

@@ -9,6 +9,7 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionDirectory;
+import dev.tidemark.gateway.monitor.StatementStatistics;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.wire.MessageWriter;
@@ -31,6 +32,7 @@ public record SessionResources(
         SessionActivity activity,
         MessageWriter writer,
         GatewayMetrics metrics,
+        StatementStatistics statistics,
         SessionDirectory directory,
         BiFunction<String, Row, List<Row>> systemRelations) {
     /** Sends a notice or warning, unless {@code client_min_messages} suppresses it. */

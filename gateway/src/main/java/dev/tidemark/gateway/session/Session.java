@@ -90,6 +90,7 @@ final class Session implements AutoCloseable {
                 activity,
                 writer,
                 services.metrics(),
+                services.registry().getStatistics(),
                 services.directory(),
                 (name, arguments) -> access.readSystemRelation(name, arguments, catalog));
         this.machine = new TransactionMachine(resources);

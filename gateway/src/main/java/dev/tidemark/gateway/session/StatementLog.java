@@ -20,7 +20,7 @@ final class StatementLog {
     private final SessionSettings settings;
 
     StatementLog(SessionResources resources) {
-        this.statistics = resources.directory().getStatistics();
+        this.statistics = resources.statistics();
         this.activity = resources.activity();
         this.settings = resources.settings();
     }

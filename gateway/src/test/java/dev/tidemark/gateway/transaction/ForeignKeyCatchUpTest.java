@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import org.junit.jupiter.api.Test;
-
 import static dev.tidemark.gateway.transaction.CatchUpScenario.ROLLBACK;
 import static dev.tidemark.gateway.transaction.CatchUpScenario.SAVEPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.sql.logical.Relations;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
