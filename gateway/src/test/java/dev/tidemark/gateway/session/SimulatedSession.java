@@ -6,6 +6,7 @@ import dev.tidemark.gateway.admission.WorkAccount;
 import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendConnection;
 import dev.tidemark.gateway.wire.MessageReader;
@@ -19,6 +20,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -81,13 +83,15 @@ public final class SimulatedSession {
         MessageReader reader = new MessageReader(connection, memory);
         MessageWriter writer = new MessageWriter(new OutputBuffer(connection));
         reader.endLogin();
+        Map<String, String> userDefaults = new HashMap<>(defaults);
+        userDefaults.put(Setting.SESSION_AUTHORIZATION.getKey(), userName);
         try (WorkAccount work = new WorkAccount(
                         services.admission(),
                         activity::getCancellation,
                         memory.getContext(),
                         activity::cancelIfAbandoned);
                 Session session = new Session(
-                        services, reader, writer, memory, work, activity, new SessionSettings(defaults, false))) {
+                        services, reader, writer, memory, work, activity, new SessionSettings(userDefaults, false))) {
             work.getMemory().run(session::run);
         } catch (ConnectionClosedException _) {
             // The client has disconnected, or a look-up has fenced the session after that.
