@@ -59,7 +59,27 @@ pgbench with prepared statements and 12 threads, a million rows, three nodes bes
 | One timestamp call in flight per loop instead of two | 135, 130, 118 | 287, 246, 257 |
 | PostgreSQL | 185, 172, 164 | 205, 174, 174 |
 
-That is 0.77 to 0.80 and 1.7 to 1.8 times PostgreSQL's rate. But on another machine and [through JDBC](read-path.md#the-floor), PostgreSQL reached 513,000 and 356,000/s or more, so these ratios depend on the client and the host.
+That is 0.77 to 0.80 and 1.7 to 1.8 times PostgreSQL's rate. But pgbench appears to limit PostgreSQL there. **Through JDBC (`workload compare`) both goals are missed**, with a steal of 0.5, 0.4 and 0.02 cores:
+
+| Thousands per second, three runs of 3 s | Tidemark | PostgreSQL | Ratio (goal) |
+|---|---|---|---|
+| 32 sessions | 110, 114, 141 | 491, 492, 529 | 0.22 to 0.27 (0.5) |
+| 256, the second run on each cluster; the first | 231, 225, 282; 167, 204, 239 | 424, 415, 473 | 0.54 to 0.60 (1); 0.39 to 0.50 |
+
+With 32 sessions the median is 0.2 ms against 0.06, so [the floor](read-path.md#the-floor) of four hops against two allows 0.5 only without any work. With 256 the profile is flat, and mostly sockets and the session's protocol.
+
+### The steady p99
+
+`freight` with 6,000 corrections and reads per second on 6 million shipments, without steal: six intervals of 6 s for each arm in three runs, which verified. Times on the gateway are from temporary histograms.
+
+| p99, ms | Hedging at the 97th percentile | At four times the mean |
+|---|---|---|
+| Read by key at the client (goal 3), median of the seconds | 4.1, 3.2, 3.0, 2.8, 3.0, 3.2 | 6.4, 3.4, 3.4, 2.9, 2.7, 2.9 |
+| On the gateway | 2.1 to 2.6 | 2.1 to 4.1 |
+| Its timestamp alone | 1.6 to 2.3 | 1.6 to 2.9 |
+| Look-up of a key that was written in the last 5 ms (12% of the reads); of another | 2.3 to 2.9; 0.9 to 1.3 | 2.9 to 4.1; 0.9 to 2.3 |
+
+The earlier hedge shortens the slowest look-ups, but **shows no gain at the client**. The timestamp, whose median is 0.3 ms, makes most of the tail, and is the next thing to trace.
 
 ### One worker
 
@@ -81,4 +101,4 @@ Applying a row, with its table and index, took 1.82, 1.44, 1.40, 1.20, 1.57, 1.5
 ## On separate machines
 
 With 300 million shipments, 12 dedicated workers and 18 gateways, each of 8 cores, a worker's packets fell from 35,000 to 6,000 per second. Reads then saturated at about 200,000/s: a look-up took 25 to 45 µs, and
-some workers' three event loops used 2.4 cores while three others were idle. A node that is only a worker now has twice as many loops. Three quarters of the look-ups' time went to indexes and aggregates.
+some workers' three event loops used 2.4 cores while three others were idle. A node that is only a worker now has twice as many loops. With six loops, one step of 12 s under heavy steal nearly kept up with 300,000 reads/s, against 225,000 with three. Three quarters of the look-ups' time went to indexes and aggregates.
