@@ -27,13 +27,14 @@ By an independent tester, a model. It wrote none of these changes, except those 
 | `SlowStatementTest`, `TransactionalDdlTest`, `analytics.sql`, `BackgroundThrottleTest` | New in this release, and at least as strict as their first versions. The last sleeps 2 ms so that a slice ends |
 | `ArchiveSimulationTest`, `MemoryStore`, `ReferenceEngineTest` | The tester's own additions: one test, and one more SQLSTATE that must occur |
 
-These were reviewed on their authors' branches, before they merged:
+These merged last:
 
 | Test | Verdict |
 |---|---|
 | `SnapshotAcrossDdlTest`, at 2ead11ec | **Weaker in one point:** it no longer asserts what `UPDATE ... RETURNING *` shows, and accepts 40001 from the write or from COMMIT. It follows a documented change: a query that names a later column must now return its default, where it had to fail with 40001 |
 | `MigrationToolsTest`, `PrivilegeTest`, `ScriptedStatementTest`, `dump_source.sql`, `StatementParserTest`, `unsupported.sql`, at 2ead11ec | As strict: additions for generated columns, and one form that is still refused in place of one that now works |
 | `BulkRateLimitTest` | As strict: the gauge for no limit is 0 instead of infinite, and one assertion is new |
+| `ForeignKeyCatchUpTest`, `SimulatedSession` | As strict: one new test, and a simulated session now has its user name, as after a login |
 
 The planted bugs that changed name the same tests as before. They were not run for this review.
 
