@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -71,5 +72,20 @@ class ConcurrentDefinitionTest extends ProtocolFixture {
             sameGateway.runQuery("ALTER TABLE repeated ADD COLUMN added int");
         }
         assertThat(client.addBind("", "").addExecute("", 0).sync()).endsWith("C(SELECT 0) Z(I)");
+    }
+
+    @Test
+    void statementThatRunsTwiceAfterAWriteDoesNotFail() throws Exception {
+        client.runQuery("CREATE TABLE reread (id int)");
+        client.runQuery("BEGIN");
+        client.addParse("query", "SELECT * FROM reread").addBind("", "query").addExecute("", 0);
+        assertThat(client.sync()).endsWith("C(SELECT 0) Z(T)");
+        client.runQuery("INSERT INTO reread VALUES (1)");
+        try (WireClient sameGateway = connect(1)) {
+            sameGateway.runQuery("ALTER TABLE reread ADD COLUMN added int");
+        }
+        String response = client.addBind("", "query").addExecute("", 0).sync();
+        client.runQuery("ROLLBACK");
+        expectFailure("K407", () -> assertThat(response).doesNotContain("E(0A000)"));
     }
 }
