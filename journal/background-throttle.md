@@ -137,3 +137,9 @@ separated from the other jobs, and **nothing was changed for it**. The look-up p
 - **A backlog still raises the share too quickly.** After the third sweep, background work took 11 cores for 2 s, with a p99 of 18 ms. The inputs of a running merge count as backlog until it ends.
 - **An expiry stops the frontier** for 2.2 ms at the median and 4.9 at the 90th percentile, 1.3% of the time (one node on busy cores). It adds up its rows for the aggregates on the apply threads, which the preparation could do.
 - Maintaining aggregates from encoded rows would save about a tenth of the apply thread by the profile, at the price of a second implementation. It was not built.
+
+## Rules and constants at b39bb77a
+
+While a worker serves small reads or corrections, its merges, flushes, passes of range deletions and checks together get a thirty-second of its processors, counting
+their waits for the disk. That share follows a lasting demand within minutes, and doubles with each layer by which the merges of a keyspace are behind. It does not apply
+while memtables are full or disk space is low.

@@ -75,3 +75,9 @@ the reload of the holds, the consumer was up to 3.8 s behind.
 - Kafka 4.3.2 with a standalone Connect worker and the example's properties: the snapshot, an update, a deletion and an insertion arrived in the topic.
 
 PostgreSQL's own `CREATE SUBSCRIPTION` was left unsupported. Its initial copy compares the positions of two slots, which can differ just after a large transaction.
+
+## Rules and constants at b39bb77a
+
+Slots are part of the log's state. With each change of them the sequencer logs a `since` for each held table, which workers apply. A gateway merges the
+partitions' histories by timestamp, and counts positions from the slot's last confirmed boundary. It buffers a transaction of up to 16 MiB. Workers count a larger one
+first, and it then streams in constant memory. `bin/feed-rate` measures the rate; [the journal](change-feed.md#rate) has the figures.

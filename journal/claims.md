@@ -66,3 +66,11 @@ fold. A hot trailer's group grows without bound. Ten times PostgreSQL would be a
 
 The subquery guards and `update_from_join` stop near 30,000/s because the machine is full, and not the sequencer, which has 3 to 5% of the nodes' CPU time. Before the second round, index reads on the workers had 22 to 42%: each seeks in all 12 partitions,
 and then looks up each row. Their goals of 43,000 to 117,000/s leave 0.75 to 0.27 ms of CPU time per statement on 32 vCPUs, the generator included, where a point UPDATE already takes up to 0.44. An index that is partitioned by its own key would be the next step.
+
+## Rules and constants at b39bb77a
+
+A statement such as `UPDATE ... WHERE id = (SELECT id ... ORDER BY id LIMIT 1)` carries the first rows of its selection and 4 more, or 16 below a join. When concurrent
+claims have taken them all, one claim gets a reservation, and sends the next 1,024 rows or 128 KB with its retry. The others wait for it. The sequencer keeps
+those rows current from the tail, for up to 256 selections or 8 MB, and folds each claim from them at a cost that does not depend on the number of sessions.
+This applies to a transaction with one such read, whose `ORDER BY` names columns. One with 2 to 128, as of a view with several `max()` columns, divides
+that many rows among them. It sends them with its 1st, 2nd, 4th, 8th and so on retry, unless it holds a reservation.

@@ -65,3 +65,17 @@ The commit `9ba42f6` makes the sequencer refuse any request after whose timestam
 | One hot row | 64 | 528/s | 1,368 ms | 15,083/s | 9.3 ms |
 
 The literal protocol stays at one commit per round trip however many sessions there are, and some sessions starve for seconds. Folding commits every waiting session in each round.
+
+## Rules and constants at b39bb77a
+
+| Part | Contents |
+|---|---|
+| Load | Single statements, split and atomic pipelines, transactions that receive results, errors and locks before COMMIT, savepoints, cancellations and DDL, on a few contended rows |
+| Sizes | Most seeds shrink the limits of a request, a chunk or the tail, so that a few rows are enough to be staged or evicted. A third have 2 to 4 shards, whose runs start at one request and often end early |
+| Faults | Lost responses, requests that arrive after their timeout, unavailable workers, leader changes with entries in flight, and a wall clock that freezes and jumps |
+| Checked after each entry | The chain of timestamps, each row's partition, and that each retraction matches the stored row |
+| Checked at the end | Every result, error and table equals a serial replay in timestamp order; real-time order holds; each commit has one outcome; received results hold at the snapshot and at the commit; each 40001 has a result that changed; lockers of a row do not overlap |
+| Progress | Only an older holder changes what a reservation covers, and no request waits beyond its bound. After the faults end, every transaction finishes |
+
+The test also fails unless folds, mismatches, reservations, deferrals, chunks and rollbacks of shards all occur. It does not cover Raft or the
+row store.

@@ -52,3 +52,17 @@ encoded from the cache to the tail's index would remove most of that.
 - Groups with over 1,024 anchors, several groups in one read, outer joins, and aggregates of both inputs still use the probe of 2,000
   rows and the corrections of the whole view, so this design has not replaced those.
 - Hidden tables are still maintained by one gateway, with one thread for each. Anchored reads never wait for it.
+
+## Rules and constants at b39bb77a
+
+A statement that selects up to 16 groups of an aggregate over an inner join first reads their *anchors*: the rows of the input that has the
+groups' key, such as the trucks of a hub. A group is then the aggregate of the other input, the *facts*, over the anchors' join
+keys. Its value is the stored group plus the facts' changes since the progress timestamp, which concurrent statements on a gateway
+fetch once for all of them. If an anchor has changed since then, the workers aggregate the group's facts instead.
+A gateway caches the anchors and the values.
+
+A write carries the anchors and that value, and the sequencer adds the newer changes of those facts, so it is folded however large
+or busy the group is. Only a change of the anchors' keys sends it back to its gateway.
+
+This applies if the groups have at most 1,024 anchors with distinct join keys, the facts are one table, the aggregates read no other
+column of the anchors than group columns, and no condition or group column can fail.

@@ -70,3 +70,27 @@ After a refusal, writes resumed 7.3 s after a TRUNCATE of 125,000 rows, and 10.5
 so the inputs of a merge were not yet garbage when the test measured. Its fixture now waits for such tasks, and the bound is unchanged. The checks also shared the threads of index builds,
 where each could have retained its layers for a whole build. They now have their own.
 With the last checks delayed by 700 ms each, the old fixture failed with 26 MB, and the new one passed.
+
+## Rules and constants at b39bb77a
+
+| Write | Free space that must remain |
+|---|---|
+| INSERT, COPY, a new table, index or materialized view, an UPDATE that lengthens rows by over 32 bytes, and any staged UPDATE | The *watermark*: the margin, the largest table or index of one partition, and the largest table up to 2 GiB |
+| Any other UPDATE | The *margin*: 1 GiB, or an eighth of a disk under 8 GiB |
+| A staged DELETE or TRUNCATE that is no range deletion | Half the margin, and the largest table or index of one partition |
+| A statement's temporary files, in `java.io.tmpdir` | Half the margin, and their own size up to 3 GiB |
+| Any other DELETE | 8 MiB at most |
+
+A majority of the log replicas, and of each partition's replicas, must have that space. The needs of nodes that share a file system add up, if they have the same `host`.
+A write waits up to 10 s for space that is about to be released.
+
+| Use of space | Bound |
+|---|---|
+| One staged transaction | Half of the space above the watermark |
+| History | Half of the space above the watermark, but at least an eighth of the margin and the last 5 s. The oldest is discarded first, even within `history-retention-seconds`, and its readers get 72000 |
+| A deletion | Unless it is a range deletion, it takes as much space again as its rows, until compaction frees both. On full disks, one that needs more than 2 GiB per disk can get 53100 |
+
+If only one worker is full, writes continue and its partitions move to the others, provided that they have room and no partition loses a zone. Otherwise it closes the replicas that do not fit, until there is space.
+
+The file `reserve` in a data directory holds up to 32 MiB. When other files fill the disk, the node releases half of it. If they take that too, its worker stops serving, reads included,
+and its log makes the node exit with status 70. A restart uses the other half.

@@ -319,3 +319,30 @@ No commit between the two changes how sweeps commit, so it shows only that the s
 ### The testers' scripts
 
 Of the 209 scripts that showed the bugs of releases 0.2.0 and 0.3.0, 207 passed on e5cac776. The two others are K32 and K55.
+
+## Rules and constants at b39bb77a
+
+| Kind | Fault |
+|---|---|
+| `kill`, `pause`, `restart` | SIGKILL, SIGSTOP or an orderly stop of one node |
+| `kill_minority`, `kill_all` | SIGKILL of the largest minority of the log replicas, or of all nodes |
+| `absent_replica` | One log replica is killed, then all other nodes, which restart and run without it for 35 s |
+| `empty_disk`, `old_disk`, `corrupt_disk` | A restart with no data, an earlier copy, or damage to every file or to one in each directory |
+| `partition`, `one_way_partition` | One node is cut off from the others, in both directions or in one |
+| `partial_partition` | Two nodes cannot reach each other |
+| `slow_disk`, `failed_disk` | Each fsync of one node takes 50 to 500 ms, or fails with EIO or ENOSPC, which may stop it |
+| `full_disk`, `failed_write` | One node sees no free space. With `failed_write` its files cannot grow either, which may stop it |
+| `full_cluster` | All nodes see so little free space that writes are refused |
+| `slow_node` | For 10 s, one node runs a quarter of the time |
+| `clock_jump` | One node's wall clock jumps by up to 10 minutes in either direction, and then back |
+| `membership` | A worker and log replica is added, and then drained |
+| `overlap` | Three faults of the other selected kinds on three nodes, each injected before the previous one is repaired |
+| `placement_overlap` | Three workers are added, and then drained. An `overlap` hits one of these changes, and all nodes are killed at the end of the other |
+| `long_pause`, `long_partition` | A gateway is paused or cut off for longer than the retentions |
+| `long_log_outage`, `long_worker_outage` | A majority of the log replicas, or every worker, is down for longer than the retentions |
+| `kill_zone`, `long_zone_outage` | SIGKILL of all nodes of one zone, briefly or for longer than the retentions. They need `--zones 3` or more; otherwise `all` omits them |
+
+`--retention` sets the retentions of outcomes and of history. With a `long_*` kind its default is 40 s, and such a fault lasts 20 s longer than that plus the clients' socket timeout, which
+is a quarter of it and at most 20 s. Other faults last 2 to 5 s. About half of all faults hit the log leader. The seed fixes the order and
+the parameters of the faults and each session's statements, but not their interleaving. The report gives the write stall
+per kind: the longest interval in which no session received a commit.

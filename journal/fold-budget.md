@@ -32,3 +32,19 @@ filter needs more than 256 steps, so what it lets through is cheap to reject in 
 
 A cast of a short text such as `'1e130000'` to `numeric` is charged after it has run, once. A retry's scan can take tens of
 milliseconds, as before. Groups of more than about 1,000 carried rows, which used to be folded, now take a reservation.
+
+## Rules and constants at b39bb77a
+
+The work of one request is counted in *steps* of roughly 10 ns, which depend on the request and the data and not on a clock. A
+request that exceeds a budget gets a mismatch. Its gateway then catches up under a reservation, which leaves nothing to evaluate.
+
+| Budget | Steps | Charged |
+|---|---|---|
+| Evaluation | 32,768, and 128 per statement | 16 per carried or changed row, 4 per row and operator, 1 per expression node and per 8 bytes of its value, and 1 per 2 bytes of a plan that must be compiled |
+| Scan of the tail | 524,288, or 16 times that on a retry | 16 per change, and the nodes of the read's filter |
+| Filters of a reservation | 256 per row and read, up to 1,024 | A row that needs more, or for which a filter fails, is deferred |
+
+A reservation with more than 32 reads of a table merges those by equality and ignores their filters. If more than 32 remain, it covers the whole table.
+
+Calls that can take more than linear time, such as `LIKE`, `replace` and `repeat`, pay for the square of their arguments' sizes
+before they start. A statement that evaluates `format`, or `exp`, `ln`, `log` or `power` of a `numeric`, is never folded.

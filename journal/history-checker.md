@@ -163,3 +163,58 @@ One session owns the table of the large transactions, because they would never c
 
 `starvation` also fired on 0.4.0 before the leases of K58, for a sweep that stores a joined value, when three nodes saturated three cores.
 The large transactions led to [K242](bug-k242-cancellation-fails-next-statement.md) and [K243](bug-k243-timeout-fails-later-statement.md).
+
+## Rules and constants at b39bb77a
+
+Sessions send about 130 shapes of statement on a few hundred contended rows: point, index and range writes, subqueries, joins,
+LIMIT, key changes, ON CONFLICT, writes that depend on aggregates and views, job claims, constraint violations, sweeps of several
+megabytes, reads of tables and of every form of view, and `AS OF`. They are sent alone, in split and atomic pipelines and in explicit
+transactions, while views and indexes are built and dropped. `--without` leaves out any of these further parts:
+
+| Feature | Adds |
+|---|---|
+| `copy`, `truncate` | Small and staged ones, alone and in transactions |
+| `alter_table` | Columns are added, dropped and renamed, and constraints added and dropped, under writes that depend on them |
+| `subscribe` | Subscriptions to tables, views and queries, which resume on another gateway every few seconds |
+| `interactive`, `flush` | In atomic mode, BEGIN ... COMMIT with any statements and savepoints, and pipelines with a Flush after each statement |
+| `for_update` | Transactions that start with `FOR UPDATE` or `FOR SHARE`. `SKIP LOCKED` may omit a row, and `NOWAIT` may fail for it, only if another transaction may have locked it meanwhile. The report's `excused_locked_rows` counts those queries by the number of such rows |
+| `interruption` | Transactions around the size at which they are staged. They continue after cancel requests, timeouts, oversized rows and refusals, by ROLLBACK TO SAVEPOINT |
+| `ddl_in_transaction` | DDL after blind writes in one pipeline; in the transactions of `interruption`, DDL inside BEGIN and another session's DDL on their table |
+| `foreign_key`, `merge` | Inserts of children that race with deletions and key changes of their parents, with cascades; MERGE into those tables |
+| `view_predicate` | Reads of views under random predicates, each followed by a wider read or by a write of its row count |
+| `timed_id`, `pipeline_look_up` | Timed request ids with transaction scope; one look-up for a whole pipeline |
+| `resubmitted_ddl`, `late_resubmission` | Resubmissions of DDL; look-ups and resubmissions before and after the outcome retention |
+| `reused_id`, `other_user` | Committed ids with another statement, parameter or user, and ids of failed attempts |
+
+Half of the sessions set request ids and look them up. A quarter also send requests a second time on another gateway,
+concurrently or after the first reply. The rest set no id and use `tidemark.session_outcomes`.
+
+Each transaction, DDL included, is recorded with its timestamp and response; an unknown outcome is looked up. The history is replayed
+in timestamp order on SQLite while the load runs. At the end, every table and view is read from each replica. The run
+stops at the first violation, and logs each operation that takes more than 10 s. `--history-file` writes
+the events as JSON lines.
+
+| Check | Fails when |
+|---|---|
+| `write_result`, `read_result` | A row count, RETURNING row, query result or the sum of a subscription differs from the serial replay |
+| `snapshot_result` | No single state explains the results of a transaction that rolled back |
+| `lock_conflict`, `read_only_abort` | Two transactions hold conflicting locks of one row at the same time, and both commit; the COMMIT of a read-only transaction fails with 40001 |
+| `lock_skip` | `SKIP LOCKED` omits a new row that nobody has locked |
+| `subscription` | A stream goes back in time, removes an absent row, or cannot resume within half of the history retention |
+| `missing_error`, `spurious_error` | A constraint violation or a missing column occurs on only one side |
+| `real_time_order` | A transaction is ordered before one that finished before it was sent |
+| `duplicate_timestamp`, `commit_report` | Commits share a timestamp, or their notices do not match the transaction rules |
+| `partial_pipeline` | The committed transactions of a pipeline are not a prefix that ends with a read-dependent write |
+| `missing_refusal` | A read-dependent write inside BEGIN is not refused |
+| `outcome`, `resubmission` | A look-up contradicts a response, or a request id returns other results, runs again or commits after its fence |
+| `outcome_changed`, `late_resubmission` | A later look-up or resubmission contradicts the first outcome, or gives the wrong SQLSTATE for it |
+| `late_commit` | A request commits after its client has timed out and resolved it. With `long_*` faults, most such connections stay open |
+| `reused_id` | A committed id is not refused for another request |
+| `outcome_expired` | An unknown outcome has expired before its session could look it up |
+| `starvation` | An operation outside BEGIN gets only timeouts, lost connections or retryable errors other than 53100, in at least 3 attempts and for `--starvation-timeout` (45 s) in which others commit |
+| `stale_commit` | A replica reports a stale commit. Every other workload also ends with this check |
+| `node_crash`, `no_recovery`, `unavailable`, `replica_unavailable` | A node stops without a fault, or service is not restored within 120 s |
+| `unexpected_error` | Any other error. That includes 53100, except under `full_cluster`, or for a temporary file of a full node |
+
+The driver discards all results of a pipeline that fails. For its committed transactions, and for those resolved by
+look-up, the row count and the effect are checked but not the RETURNING rows.

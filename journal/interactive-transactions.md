@@ -102,3 +102,22 @@ The other users of that pair were then tested with eleven kinds of DDL against t
 rows. Names did not: after two tables were swapped by renaming, a transaction read the new table as it had been at its snapshot, half loaded. `AS OF`
 already refused that, in a wrapper of its own. The check now sits where the pair is made, for every statement that is answered from a snapshot, and gives 40001.
 Planning with the snapshot's own catalog would avoid the retry, but needs old catalogs and dropped indexes on the workers.
+
+## Rules and constants at b39bb77a
+
+Such a `ClusterTransaction` exists once a statement is answered before its commit. Its first write selects `LiveWrites`, or `ReplayedWrites` if its request id has committed. Its statements are one `StepList`:
+
+| Step | Is | At the commit |
+|---|---|---|
+| `Pending` | Not answered | Gives its result |
+| `Write` | An answered write | Is validated, and commits |
+| `Query` | An answered query | Is validated |
+| `Undone` | Failed, or rolled back to a savepoint | Is validated |
+| `Ddl` | A write of the DDL after the blind writes | Commits at the next timestamp |
+
+An answered step keeps a `ReceivedResult`: the row count and a sum of row hashes, or the error. Every later evaluation, on the gateway or in the sequencer, compares it and gives 40001 if it differs.
+
+A query that may read many rows streams instead, and keeps only its read set. If that changes, the sequencer answers *mismatch*, and `StreamedQuery` computes the change of the result on the gateway.
+
+DDL in a transaction is an edit in its `TransactionCatalog`, and becomes a `Write` step whose planner applies the edits to the latest catalog. Its only early effect is to reserve
+ids and empty, unnamed *draft tables*. `UncommittedSchema` hides added columns from the workers' reads. The commit carries the new catalog, and the sequencer does not fold it.

@@ -96,3 +96,85 @@ The trucks were dealt out by their id, so one of 12 generators had 1.5 times the
 
 When a zone lost power, the longest correction took 4.2 s with a socket timeout of 2 s: closing a TLS socket waits for the timeout again. `LoopSocket` closes itself at a timeout. Each further dead host costs a connect timeout of 3 s, so
 sessions share which hosts have timed out. The first version of that never cleared an entry before 10 s, also for a healthy gateway that had been slow during the election. That is probably why one ended with 336 sessions and another with 1,035.
+
+## Rules and constants at b39bb77a
+
+### Several generators
+
+Give each process the same options. The trucks are divided among them by load, and each sends and checks the requests for its own, so together
+they have the rates and the key distribution of one generator. The first also runs the expiry, the sweeps and the hold writers. They
+synchronize through the table `freight_messages`, and each prints the combined report. The others learn of a sweep's start and end some
+tens of milliseconds late, so a few of their requests count in the neighboring phase.
+
+### Latency
+
+The load is an open loop. Latency runs from the intended send time to the final response, so it includes queueing in
+the client, retries and outcome look-ups. A request belongs to the phase in which it was scheduled.
+
+| Phase | Period |
+|---|---|
+| `warmup` | `--warmup` seconds, not reported |
+| `steady` | `--duration` seconds |
+| `burst` | `--burst-duration` seconds, and up to 10 more for its backlog |
+| `before_sweep` | Backdated holds are reloaded and the hold writers start; in the JSON report only |
+| `sweep` | From sending the DELETE to its acknowledgment |
+| `after_sweep` | The next `--after-sweep` seconds, with the hold writers still running |
+| `filtered_sweep`, `computed_sweep`, `large_update` | The same as `sweep` for the other statements, each with its `after_` phase |
+
+The rows `correction` and `read` each combine their kinds. The report also gives the generator's CPU use, its machine's steal, and how late
+its sessions woke up, which is part of every latency. Corrections and reads run on event loops that poll every 0.1 ms, and need idle cores. Requests still in the backlog 10 s after the end are counted as
+unsent, and enter the percentiles with the time that they had waited.
+
+A hold writer has one connection, so its backlog and its latency grow for as long as an update takes more than 10 ms.
+
+Every write carries a request id. A retryable error (a refusal) is retried with backoff for up to 120 s, after which the
+request counts as abandoned. An unknown outcome is looked up, and the write is sent again only if it did not commit.
+
+### Checks of `freight`
+
+| Check | Fails when |
+|---|---|
+| `row_count` | A statement changes or returns another number of rows than the dataset implies |
+| `stale_version` | A read or RETURNING misses a write that was acknowledged, or seen by any session, before it was sent |
+| `excess_version` | A shipment's version exceeds the number of writes sent to it |
+| `repeated_version` | Two updates of a shipment return the same version |
+| `final_version` | Any shipment's final version differs from its number of acknowledged writes |
+| `pipeline_error`, `pipeline_leak`, `pipeline_loss` | A pipeline's error, or its set of committed rows, breaks the transaction rules |
+| `sweep_count`, `sweep_skipped`, `sweep_deleted_renewed`, `hold_update` | The sweep does not delete exactly the backdated holds that no writer renewed before it |
+| `shipment_count`, `event_count`, `hold_count`, `reroutes`, `expiry` | A table's size or checksum differs from the acknowledged inserts and deletes |
+| `view` | A view differs from its recomputation after the run, or a view read is impossible. The join view is compared with the totals of `holds`, and for 200,000 shipments with a join on the client |
+| `unexpected_error` | Any other error, or an outcome that cannot be looked up |
+
+On PostgreSQL the count views are summary tables that statement-level triggers maintain in 64 shards, the join view is a
+plain view, and a split pipeline has a COMMIT after each UPDATE. Use `--sessions` to stay within `max_connections`.
+
+### `dispatch`
+
+This loads `--parcels` parcels (default 2 million) in trailers, yards and lanes. Sessions then repeat each shape in a closed loop, on
+Zipf-distributed yards, and finally a mix of all with equal weights. `--rate` sends that many statements per second instead, and measures
+latency from their intended send times.
+
+| Shape | Statement |
+|---|---|
+| `update_point`, `upsert` | One row by primary key |
+| `update_from_join` | An UPDATE through two indexes that reads 40 rows and changes 4 |
+| `guard_subquery_sum`, `guard_not_exists` | An UPDATE that first checks a trailer's weight, or that a door is free |
+| `guard_join_sum`, `guard_join_max`, `guard_join_large` | An UPDATE that reads an aggregate view of a join, with 100, 100 and 5,000 rows in a group |
+| `settle_balance`, `settle_with_max` | An INSERT of what two aggregate views leave open |
+| `claim_sightings`, `claim_task` | A claim by anti-join, and by `ORDER BY ... LIMIT 1` on one queue |
+| `read_sum_view`, `read_minmax_view`, `read_join_view` | One group of a view |
+
+Other sessions write `--input-rate` rows per second to the inputs of the views and claims, and *probe* an unrelated table with 200 UPDATEs
+per second, whose p99 is reported. After each run the tables must have changed by exactly the acknowledged row counts. At the end no guard may
+have been exceeded, nothing may be claimed twice, and each view must equal its definition. On PostgreSQL the views are plain, and a mix runs at
+SERIALIZABLE if one of its guards needs that.
+
+### `large`
+
+A *rollup* is an `INSERT ... SELECT` that joins all parcels to their trailers and groups them: by `driver` into a quarter as many groups, by `yard`
+into 5,000, or by `region`, through a second join, into 100. Each runs alone, and then beside `--ingest-rate` new parcels per second and
+`--small-rate` small `INSERT ... SELECT`s that read one group of a view of the same join. Last, `--overlapping` UPDATEs with a join change the
+same tenth of the parcels, in sequence and at once.
+
+A rollup must equal a checksum that needs no join, under ingest at its commit timestamp; on PostgreSQL only the idle one is checked. The tables must
+have changed by exactly the acknowledged row counts. `compare --parts large` runs all of this on both servers.

@@ -75,3 +75,12 @@ All runs shared four cores of a machine with a load average of 130 to 270.
 | 3 and 5, twice each | 32 sessions, 100/s | 3 to 5 each | 17,000 to 33,000 each | No wrong answer, but each run failed with `starvation`: sweeps and pipelines exceeded the clients' timeout of 20 s. The cores were saturated, and the median write of the runs on three nodes took over 100 ms. 0.4.0 was not run for comparison. |
 
 The logs of three saturated runs were searched, and had no transfer for slowness.
+
+## Rules and constants at b39bb77a
+
+| Part | Contents |
+|---|---|
+| Faults | Crashes, power losses, messages that are lost or held for up to 30 s, added and drained nodes, and old or empty disks up to the log's limits, also right after a vote or an acknowledgment |
+| Checked at each election, commit and admission | One leader per term; no committed entry is lost; a restriction covers every earlier commit and leader; a commit is on a majority of the log nodes |
+| Checked at each read | It sees every earlier commit, although deposed leaders keep answering |
+| Progress | After the faults all log nodes become members. Then one is lost, others restart with any disk, and commits must resume |

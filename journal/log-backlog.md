@@ -46,3 +46,9 @@ resumes. We return a placeholder, and fail the request that contains it; the rep
 `BacklogRecoveryTest` times out without the eviction, and its JVM halts without the placeholder. With `-Dbacklog.megabytes=3000` and a
 limit of 64 MB, its two cases (one disk lost; two lost, with `force-rejoin`) passed in 85 s together, including the writing of the backlog, on
 a busy machine.
+
+## Rules and constants at b39bb77a
+
+Entries wait for the disk in memory, up to half of the log's share of the heap, or 64 MiB if that is more. Beyond that the replica refuses new ones until
+the disk catches up. Written entries leave memory whether or not they are committed, so a follower can copy a backlog of any size
+from a leader that cannot commit without it. That eviction uses private fields of SOFAJRaft, which pins its version.

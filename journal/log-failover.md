@@ -75,3 +75,28 @@ A leader that was stopped for 300 of every 400 ms never reached the election tim
 - A probe does not wait for the previous one, and the mean counts. A median misses a process that is stopped for less than half of the time.
 - A stopped process sends no probes, so its own measurements look good. Each link takes the worse of its two directions.
 - If leading is what makes a node slow, every successor would hand over again. A fixed cool-down would also delay the answer to a second, real fault. So only a successor that has been slow since it took over waits.
+
+## Rules and constants at b39bb77a
+
+| The leader is | Followers start an election |
+|---|---|
+| stopped in an orderly way | at once; it hands leadership to the most up-to-date follower |
+| killed, so that its port refuses connections | after 80 ms of silence |
+| paused, or unable to send | after 500 ms of silence |
+| unable to receive | 80 ms after it steps down, which it does after 500 ms |
+| more than 1 s behind on its own disk | at once; it hands leadership over |
+| slow, or behind slow links | after about 6 s; it hands leadership over |
+
+All members measure their round trips to each other. The leader hands over to the follower that would reach a majority soonest, if it needs four times as long and 20 ms
+more for several seconds. So nodes that are all busy keep their leader. If the successor is slow from the start, the leader's work is the cause, and it keeps the leadership for 10 minutes.
+
+A node that is cut off from only the leader notices it after 0.4 to 0.6 s. It resolves its calls in flight as after a failover, and sends further ones through a
+follower until the leader answers again.
+
+Heartbeats are sent every 50 ms on a connection of their own. Every election begins with a pre-vote, so one follower
+cannot depose a leader that the others still hear. If two pre-votes cross, the lower address wins. Time for which a replica's own process did not run is
+not counted against its peers. A candidacy times out after 200 to 280 ms, and after twice as long
+with each consecutive failure.
+
+A JVM that has never led would spend most of a second loading and interpreting the sequencer. The leader therefore sends the followers a sample of its commit
+requests, which they order up to 40 times each and discard: up to 200 per second until each has had 3,000, and then 4.

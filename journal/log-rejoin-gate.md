@@ -71,3 +71,18 @@ It also records the replica, term, time and phase of each acknowledgment, and pr
 ## Since 0.5.0
 
 [Restarts while a replica is absent](log-absent-replicas.md) removes most of the cost above.
+
+## Rules and constants at b39bb77a
+
+`tidemark cluster force-rejoin --accept-data-loss ID` lets a waiting log replica vote with what it has. Run it for each
+waiting replica, and only when the nodes that they wait for are lost for good. Gateways then close their sessions, and workers
+discard the changes that the surviving log lacks. An override takes effect once no absent replica has answered that node for 10 s, or since its start. If one answers after the override and then
+fails, the others wait for it, or for another override. Empty replicas that have seen a log keep waiting for it until they are restarted.
+If a lost log replica returns after all, delete its data before you start it. With its old log it may stop once, or take long to catch up.
+
+For this, each worker keeps the checkpoints before and after the end of each log replica. While a log replica is down, a worker can therefore
+need additional disk space: about the size that its data had then, and at most twice that. Restarting or draining the replica frees that space, and so do full disks.
+
+No such checkpoint fits a log that is an old copy, was cut at a corrupt entry or lagged by more than the history retention, or a partition that the worker received later. The lost entries may then
+span at most `history-retention-seconds`, 60 s of outcome expiry, and 64 dropped tables, counting those of views and unique indexes. Otherwise the worker keeps its files as
+`partition-N.diverged-*`; unless the log or another replica can supply the partition, restore a backup into a new cluster.

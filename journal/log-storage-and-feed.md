@@ -124,3 +124,27 @@ bin/maven -pl log -am test-compile dependency:build-classpath -Dmdep.outputFile=
 java -Xmx2g -XX:+UseZGC -cp "log/target/classes:log/target/test-classes:$(cat log/target/classpath.txt)" \
   dev.tidemark.log.benchmark.LogBenchmark "$(mktemp -d)" 22000 latency throughput sweep read failover
 ```
+
+## Rules and constants at b39bb77a
+
+### The feed
+
+A cursor keeps one long poll open and prefetches up to 16 MiB. A replica answers from its cache, which holds at least 32 MiB and, memory permitting, one second, or
+from disk, with only the requested partitions and about 4 MiB at a time. A cursor prefers the replicas in this order:
+
+1. The leader, which learns of a commit first, if it is on the same host and serves at most 6 cursors.
+2. A follower on the same host, and then one in the same zone.
+3. The follower that the node's id selects, and then the others. The leader pushes each commit index to them at once.
+4. The leader.
+
+After 100 ms without an entry, or twice the duration of its last large transfer, a cursor polls all replicas and continues with the first that delivers. Unless the silent one follows within 50 ms, it avoids that one until it answers a probe in time, which is sent every 3 s. It reports
+`Truncated` only if a replica has discarded the next entry and no other delivers it within 500 ms.
+
+A cursor repeats a poll only when a ping on the same connection has overtaken it. A replica keeps at most 64 MiB of responses for slow connections.
+
+### Truncation
+
+A snapshot is captured at most every 2 s, and is stored only once `allowTruncation` has passed its timestamp, and the replica has reported that timestamp to the leader. Entries
+below the snapshot before it are then discarded. An empty or lagging replica therefore receives every entry that a
+worker may still need, and a restart replays those entries. A follower whose next entry is discarded while it catches up
+continues from the snapshot.

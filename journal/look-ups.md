@@ -102,3 +102,18 @@ Applying a row, with its table and index, took 1.82, 1.44, 1.40, 1.20, 1.57, 1.5
 
 With 300 million shipments, 12 dedicated workers and 18 gateways, each of 8 cores, a worker's packets fell from 35,000 to 6,000 per second. Reads then saturated at about 200,000/s: a look-up took 25 to 45 µs, and
 some workers' three event loops used 2.4 cores while three others were idle. A node that is only a worker now has twice as many loops. With six loops, one step of 12 s under heavy steal nearly kept up with 300,000 reads/s, against 225,000 with three. Three quarters of the look-ups' time went to indexes and aggregates.
+
+## Rules and constants at b39bb77a
+
+With the timestamp, the leader sends the hashes of the keys that recent entries wrote to the tables that the gateway queries. From them `WriteTracker` knows since when
+a key or a table is unchanged. The result is the same at every timestamp from then on, so:
+
+- A worker answers at the latest such timestamp that it has applied. A read waits only for entries that may have changed its rows.
+- A look-up of one primary key on another node starts before its timestamp is known. It is repeated if the key turns out to have changed.
+
+DDL, the commit of a stage and a new leader count as changes of every row. A query for the columns of one primary key runs without a dataflow.
+
+A small read by equality, of a table, an index or a stored aggregate, is a *look-up*: it names a keyspace and a key, and the gateway applies the filter.
+The concurrent look-ups of an event loop share one call to each worker; those that may have to wait for the worker to apply an entry share another.
+With four or more groups of workers on other hosts, all look-ups of a gateway share the calls, and wait for them for at most 2 ms.
+A worker declines a look-up of more than 256 entries or 16 KiB, and the gateway then reads in pages.

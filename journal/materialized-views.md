@@ -126,3 +126,49 @@ one request.
 ## A read at timestamp 0
 
 A query of a view once failed with "snapshot too old" on a stalled machine. History holds were the suspect, but the stall only made the cluster older than its 60 s of history. A filter that contradicts a constant group key reduces a fragment's definition to no rows. The plan then seemed to read no table and was evaluated at timestamp 0, although it still read the stored copy. A view scan now always counts as a read, and constant subplans run at a timestamp that workers refuse from the start, so that a test on a new cluster notices.
+
+## Rules and constants at b39bb77a
+
+### What is stored
+
+A view is split into stored *fragments* and a plan that finishes them at read time.
+
+| Part of the definition | Storage | Cost of a write | Cost of a read |
+|---|---|---|---|
+| Aggregate or filter over one table | Partial results in each partition, updated as the replica applies the log | One more entry per changed group | Up to one row per partition for each group |
+| `min` or `max` of a column, grouped by columns | An index on the group columns and that column | That of an index | Small groups are read whole, many in one request; for groups above about 100 rows, the first rows of each in every partition |
+| `ORDER BY ... LIMIT` or `DISTINCT ON` over one table | An index on the group and sort columns | That of an index | The same |
+| Key join | Indexes on the join columns and on the view's first column | That of the indexes | One look-up per input for each row |
+| Other join, subquery, or aggregate of a join | A hidden table, maintained in the background, and indexes on the join columns | That of the indexes | The stored rows, plus the inputs' changes since they were stored |
+
+A *key join* is a whole definition that selects plain columns from inner or left joins of tables, each on the primary key of one
+side, with no other condition. A read computes it from the inputs' indexes, so it has no lag and nothing to rebuild.
+
+An aggregate over `a LEFT JOIN b` that groups by columns of the table `a` and aggregates only values of `b`, as `count(b.id)` does and
+`count(*)` does not, is stored as the groups of `a` and the aggregate over the inner join. That makes reads by key and guards fast.
+A read of the whole view joins the two, and is about five times as slow as with a result table.
+
+Other `min` and `max`, `DISTINCT` aggregates, `string_agg` and `array_agg` store each distinct value of a group, and a read of
+the group passes over them. `ORDER BY ... LIMIT` over a join sorts the stored join at read time.
+
+Hidden tables and indexes are named `$view_storage_N`, and are dropped with the last view that needs them.
+
+A fragment is ordered by its `GROUP BY` columns, or else by the view's columns. `CREATE INDEX` on the view stores a second copy in
+another order; on a key join it indexes the table that supplies the first column. An index cannot be unique or start with an aggregated column.
+
+### Maintenance of hidden tables
+
+The hidden tables are spread over the gateways. About ten times a second, a table's gateway computes its change from the
+changes of the inputs, looking the other join inputs up at the old or the new timestamp, and commits it together with its
+*progress* timestamp. It keeps no other state, so another gateway takes over 3 s after it stops. More than 50,000 rows, such as
+those of a sweep, are divided among six threads, unless they reach the view through another view, an aggregate, or the
+second input of an outer, semi or anti join. If the history since the progress
+timestamp is gone, the table is rebuilt. It is also rebuilt when maintenance lags so far, such as during a bulk load, that a rebuild
+reads fewer rows than the outstanding changes, and when a row changes that fails a condition or an input of a join.
+
+A table whose inputs have not changed for half a second is *idle*. Its gateway checks each input of all its idle tables once per
+100 ms, and advances their progress together every 2 s.
+
+Reads evaluate the definition while a row exceeds the 4 MiB that a hidden table can hold. They also do while maintenance is
+*suspended*, with a warning in the log, because one of its transactions exceeded the memory of a statement, overflowed the stack, met an internal error, or wrote more than both 4 GiB and 64
+times what it read. A suspended table is rebuilt after 10 minutes.

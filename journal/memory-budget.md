@@ -131,3 +131,22 @@ over 10 minutes, or were refused. Most of that queue were 10,000 transactions th
 
 The five cases of widening views and indexes also ran with ten times their rows, up to 20 GB of view rows for each replica. Every statement completed, and all nodes served
 for the 15 to 35 s that they were observed afterwards. The cases do not wait until the views are built.
+
+## Rules and constants at b39bb77a
+
+All statements on a node count in one pool, which is 41% of the heap: the statements' share without the plan caches.
+A computed value above 256 KiB counts before it is allocated, and so do the copies of a row above that size that is sorted, grouped or joined. What happens when the pool fills depends on how much the statements of a session hold:
+
+| They hold | Rule |
+|---|---|
+| Up to 32 KiB, like a point write | They never wait and are never refused |
+| Up to 256 KiB | They have the last eighth of the pool, which larger work cannot take |
+| More | Once large work uses half of the pool, operators spill, scans stop reading ahead, and work that grows waits, oldest first. Four statements of up to a 32nd of the pool may pass at a time, except scans and streams |
+| More than seven eighths of the pool | 53200 |
+
+A waiter gets 53000 if no waiter has advanced for 30 s, if it has not fitted beside open transactions for as long, if an older statement needs the memory that it or its parameters hold, or at once if the waiters
+already hold half of the pool or are more than 3,000 per GiB of heap. While 64 or more wait, new statements join them before they start, except those by primary key. A worker does not wait for the memory of a value: the read moves to another replica, or is repeated.
+
+The rows of open transactions together keep a quarter of what the sessions leave of the pool, or an eighth beside one transaction that needs more. Past that, a large
+write inside `BEGIN` gets 53000. So it does once the texts and parameters of their writes, including those that failed, take five eighths of the pool. A client that stops reading, fetching from a cursor, or sending a request or COPY data only suspends its own statement.
+After 3 s, its session ends with 53000 if another statement waits for what it holds: a stream, a large result, memory past that quarter, or memory without which that statement cannot run. If its pipeline has committed a transaction, the code is 40003.

@@ -82,3 +82,22 @@ A restored cluster cannot know the fences that followed its backup, so a permane
 permanent id until an administrator's purge would close that, and would also refuse every new one, on the day when the user least needs it. We kept the
 behavior. The look-up was true of the history that the restore discarded, the write that replaced the fenced one is discarded with it, and no request
 in flight reaches the new cluster. Timed ids from before the restore are refused.
+
+## Rules and constants at b39bb77a
+
+Consecutive transactions of one request share one row of the outcome table, under the id of the first. With a request id,
+a row starts only at `id`, `id/65`, `id/129` and so on, so a look-up reads at most two keys. A transaction that cannot join
+such a row, for example after a Flush, has its own.
+
+| Table | Rows | Discarded |
+|---|---|---|
+| `$expiring_outcomes` | Timed ids, sessions, and the result rows of permanent ids | 60 s behind the horizon, because an id's time may lead its commit by that much |
+| `$outcomes` | Permanent ids, without result rows | By a purge, which leaves a hash of each id |
+
+The gateway reads an id's outcome from a worker, and the sequencer checks the tail from that read on. A timed id that is under 200 ms
+old needs no read: the tail is checked from 50 ms before the id's time. That is enough unless a client's clock is further ahead, which the sequencer
+records in the log; ids are then read for the next 10 s.
+
+The gateway adds a 64-bit digest of each write, which the sequencer copies into the row. The horizon is in the log, and the sequencer
+refuses a commit or fence whose timed id is behind it, however long the request was delayed. The leader advances it, and the
+history's `since`, in serving time.

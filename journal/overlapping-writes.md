@@ -44,3 +44,17 @@ near 60. The earlier build also lacks other changes of that hour, so the chunks 
 A stage kept six chunks in flight, which is 1.5 MB per commit latency, and the throttle began at 3 ms, below the idle latency of a network
 with a round trip of 3 ms. The window now covers 500 MB/s at the least latency of the stage's chunks, and the throttle begins at 1.5 times
 the least latency of small commits. Neither change was measured on such a network.
+
+## Rules and constants at b39bb77a
+
+Large writes of the same rows run one after the other, because each commit would make the others stage all those rows again. When an
+UPDATE or DELETE that is a transaction by itself starts staging, it compares itself with the older ones on its table, and with those that committed after its snapshot. It overlaps one if
+the two have the same plan and parameters, or if the WHERE clause of one selects most of the other's first rows. It then stops, waits
+for those, and scans afterwards. This is no lock: it does not wait for a write that has staged nothing for 3 s, or for more than 10 s without one of
+them ending. Small writes, COPY, open transactions and statements with `pg_sleep` neither wait nor make others wait.
+
+A staged commit also forces a long catch-up on every other large statement that reads its table. After its first mismatch, a staged statement therefore
+reserves the tables that it reads against younger staged commits. Small commits never wait for that.
+
+A statement with a join or new keys may also need a reservation of a whole table, and those take at most 5% of the time.
+If such statements arrive faster than that allows, they queue.

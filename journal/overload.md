@@ -99,3 +99,13 @@ the first row of the previous table. It was rejected. Intervals in which the p99
 
 COPY statements of 30,000 rows, about the largest entry, were compared with those of 1,000 at the same 60,000 rows/s, on the busy machine. The p99 of Zipf UPDATEs beside them was 12, 56 and 11 ms against 70, 32 and 24,
 and that of reads 8, 59 and 7 against 72, 7 and 12. Noise dominates, and no cost of the large entries shows.
+
+## Rules and constants at b39bb77a
+
+| Rule | Effect |
+|---|---|
+| Commits under 8 KB go before larger ones, which fill at most three quarters of an entry | The queue forms in front of ingest, and a correction is in the next entry. Ingest still gets one request of every 65, and its retries do not wait |
+| Gateways delay bulk writes while point statements are slow | The same where gateways or workers are the bottleneck |
+| A chunk waits for at most three full entries | A large statement finishes |
+| An index remembers how far back it cannot reach | A request that has waited too long gets its mismatch without a scan |
+| Followers allocate the tail and run samples | A new leader starts at once |

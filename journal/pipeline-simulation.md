@@ -44,3 +44,13 @@ None lost or repeated a write of a client that stops at an error.
 
 With 300 seeds, the test detected 21 of 24 patches on pipelines, outcomes and validation. It missed `outcome-early-commit`, `outcome-concurrent-block` and `outcome-id-leak`,
 which name other tests. It has since got more concurrent submissions and a rule for the id of a failed pipeline, but 40 seeds still missed the last patch, and the second was not tried again.
+
+## Rules and constants at b39bb77a
+
+| Part | Contents |
+|---|---|
+| Load | Pipelines and simple Queries in both modes, blocks, chains, savepoints, COPY, DDL and failing statements, with Flush and Sync anywhere, and each way to set a request id |
+| Further faults | Cancel requests, statement timeouts, and lost connections whose sessions keep running |
+| Recovery | Look-ups, and resubmissions that are equal, changed, concurrent or by another user |
+| `SessionModel` | Divides the statements into transactions by the rules, and checks refusals, commit points, warnings and the transaction status |
+| `PipelineOracle` | Each commit is one of those transactions, and leaves the rows of a serial replay. Results that rolled back held in one state. Look-ups and outcome errors are true at the end |

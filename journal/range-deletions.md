@@ -94,3 +94,32 @@ Open:
 The log does not hold the deleted rows, as with a referenced chunk. `ChangeHistory.scanChanges` returns them as ordinary retractions, at positions that are equal on
 all replicas, until `since` passes the deletion. A change feed that holds `since` therefore needs nothing more. A table that a foreign key references must
 either fail `ExecutablePlan.deletesScannedRows`, or check the referencing table against the range.
+
+## Rules and constants at b39bb77a
+
+### In the gateway
+
+| It needs | Otherwise |
+|---|---|
+| To be the only write of its transaction, and evaluated at its commit: with autocommit, and not inside BEGIN | The rows are staged by reference |
+| No RETURNING clause, and no UNIQUE constraint besides the primary key | The same |
+| A WHERE clause whose conjuncts each compare one column with constants, such as `created_at < now() - interval '6 hours' AND status IN ('done', 'failed')`. It may have about 30 values and 1,000 bytes | The same, also for a list of several keys of an index |
+| Conditions beyond the range of an index or the primary key that pass at least an eighth of that range | The same |
+| Fewer than 32 earlier ranges of the table that no later one encloses, and that no merge has removed yet | The same |
+
+One replica of each partition counts the range, from index entries alone unless there are further conditions. The statement then catches up like any staged
+one, and its corrections keep the row count exact. It waits before its commit only for the table's view aggregates, whose sums each replica computes.
+
+### In a replica
+
+A range deletion at a timestamp deletes the rows that are in its range just before it. It adds one record to the manifest.
+
+| Keyspace | Method |
+|---|---|
+| Rows, and indexes in the order of the range | An older version in the range reads as a tombstone. A merge applies the deletions up to `since`, and records the newest of them in its layer |
+| Other indexes | A background pass writes their tombstones as one layer. Until then a read checks each old entry against its row, and merges keep the table's old rows. A restart repeats the pass |
+| Aggregates | Their deltas are summed before the commit, and corrected by the stage's chunks. After a restart in between, they catch up instead |
+| History | Nothing is stored. A reader gets the rows in the range, in the order of the primary key |
+
+Up to about 4,000 rows of a partition go into the memtables of the other indexes and the aggregates, so frequent expiry adds no layers. Each replica then
+counts the range in the background, and compares the corrections with its history. A difference is a stale commit.

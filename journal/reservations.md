@@ -50,3 +50,53 @@ its first deferred commit. The test above then had 43 reservations, so it was no
 
 **Open.** [K112](bug-k112-view-with-several-maxima.md) remains for dozens of maxima. [K58](bug-k58-delete-relative-to-maximum.md) is unchanged: a sweep that stores a `max()` under
 inserts would need a reservation of the whole table for seconds.
+
+## Rules and constants at b39bb77a
+
+### Kinds and rules
+
+`Sequencer` validates a request, lets `CommitScheduler` defer it, folds it and appends it. Every reason to defer a commit is a row of the
+`ReservationTable`, with an owner, an age, a scope and a deadline. No result depends on one, and a new leader starts without them.
+
+| Kind | Protects | Defers | Deadline | The other commit waits |
+|---|---|---|---|---|
+| `READS` | A read set, for one catch-up | Commits that change it | 500 ms | In the sequencer |
+| `CATALOG` | The catalog version | DDL | 500 ms | In the sequencer |
+| `KEYS` | Joined rows of a large write | Commits of those rows | 45 s, and 2 s without a renewal | On its gateway |
+| `STAGE_READS` | The tables that a stage reads | Younger staged commits | 3 s without an attempt or a chunk | On its gateway |
+| `CLAIM` | The rows that a stage is changing | The scan of an overlapping write | The same | On its gateway |
+
+A gateway waits with a request that the end of the reservation answers. The simulation checks the first two of these rules after every response:
+
+1. **The oldest commits.** A commit yields to a reservation that covers it, unless it holds an older one. `READS` and `KEYS` count as older than the other kinds, because small commits wait for them.
+2. **Every wait is bounded.** A commit waits in the sequencer for 1 s at most: nothing is granted while one has waited for 500 ms. A request that needs a reservation itself gets a response within 2.5 s.
+3. **Nothing amounts to a table lock.** Reservations of a range, a table or the first rows of an order defer commits for at most 5% of the time, after a burst of 200 ms. The oldest waiter gets the next one.
+   Small statements that do not change each other's reads share it.
+
+Statements that conflict with each other get their reservations one by one. When the holder of keys or of a queue head commits, the oldest of them succeeds it ahead of the deferred commits,
+and once a holder commits no change, all succeed it together. Concurrent claims by anti-join, of which only the first has anything to claim, thus finish in three round trips.
+
+### Timeouts and leases
+
+A statement that gets a mismatch asks for a **reservation**: the sequencer defers the commits that match its read set, and no others, until its
+next attempt, normally for a few milliseconds. The sequencer has the rules and the bounds.
+
+- Its timeout follows the statement's last catch-up, doubles with each further reservation, and is at most 500 ms. A statement whose catch-up is slower first tries without one.
+- After 24 reservations, or 1,000 mismatches, the statement fails with 40001. So does a large one whose catch-ups keep outlasting a reservation without getting shorter.
+
+DDL that leaves a statement's plan as it is costs it two or three round trips, and no evaluation. That also holds for DDL that reads rows, such as
+`CREATE UNIQUE INDEX`. After the third time, the statement reserves the catalog.
+
+When a joined row changes, a write evaluates only the matches that lie between the old and the new value of a comparison, such as
+`h.created_at < d.scanned_at - interval '6 hours'` or `d.scanned_at - h.created_at > interval '6 hours'`. The same holds for a subquery's result.
+For this, the first change of a join key reads and sorts its matches once. A change costs all its matches if the value is used in another way, as in
+`SET checked_at = d.scanned_at`, in a function of both rows, or above a further join.
+
+If such catch-ups are too slow for a reservation, the statement takes a **lease**, a long reservation, on the joined rows that others keep updating, by primary key. Their
+writers wait until it commits, normally for one such catch-up, and hold no permit of their gateway meanwhile. Reads, and small writes of other rows, continue.
+A large write waits if a leased key lies between its least and greatest key.
+
+- The candidates are the rows that pass the filter of a joined scan. If that scan is the join's whole input, their join key must also have more than four matches.
+- The statement takes the lease only once three quarters of the joined rows that changed during a catch-up had changed during an earlier one. Below an aggregate, a LIMIT or a materialized view, all of them must have.
+- A lease holds about 36,000 keys at most. It ends after 5 s plus four times that catch-up, after 45 s at the latest, or 2 s after its gateway last renewed it. It also ends once too many other rows change. A statement takes at most two.
+- There is no lease for a value that inserts change, such as `max(created_at)`, for a catch-up of over 30 s, or for `CREATE TABLE AS`. Such a statement can get 40001, which is a known issue.

@@ -75,3 +75,18 @@ only the rows that it returned, and only until a fast reply, which proves the re
 - After a holder of several rows ended, waiters resumed row by row, so a younger waiter of one row took another from an older one. Two alternating sweeps starved a locker for 11 to 26 s. The oldest of all now resumes first.
 - An autocommit claim with a locking subquery made 4 claims in 15 s beside workers that made 1,465. It may not skip, so this remains, and the manual says not to mix the two.
 - A nested LIMIT over `GROUP BY`, `DISTINCT` or `UNION` had no key to break its ties, so the plan of the candidates and that of the statement kept different rows in about half of the runs, and the returned row had no lock. Such a LIMIT now gets a total order.
+
+## Rules and constants at b39bb77a
+
+The sequencer's `LockTable` holds the row locks in memory, one lease for each transaction, with its waiters. A gateway renews all its leases with one request.
+
+1. `LockAcquisition` reads the keys of a locking query's rows at the snapshot, and for `SKIP LOCKED` some spare ones.
+2. `LockManager` locks the first available ones, and reports those that it skipped, and those that the tail shows as changed.
+3. If one has changed, the transaction catches up as it would for COMMIT, and returns to step 1 with its locks.
+4. The query runs with the skipped keys as a hidden parameter, so COMMIT validates it like any other.
+
+Committed locks are control records, from which every log replica keeps a `LockHistory`. Only the commit of a transaction that has lost its lease is checked against it.
+
+A statement that is evaluated at its commit takes no lock, and is folded as usual while its tables have none. Otherwise `RequiredLocks` lists its rows, which must be unlocked at the commit.
+
+Advisory locks wait in the same table, but their holders are in the `ClusterState`. `AdvisoryLockManager` revokes a session's locks only by the record that fences it, and refuses its later commits.

@@ -220,3 +220,73 @@ INSERT INTO wide SELECT i, 0, repeat(md5(i::text), 30) FROM generate_series(1, 1
 | SELECT, uniform | 2,744 to 6,533 | 1.0 to 1.8 | 4.3 to 19 | 4.6 to 6.0 |
 | SELECT, Zipf 1.01 | 7,890 to 8,618 | 0.77 to 0.82 | 3.2 to 3.7 | 1.8 to 1.9 |
 | UPDATE, uniform | 2,008 to 2,075 | 3.1 to 3.2 | 15 to 16 | 6.1 to 6.9 |
+
+## Rules and constants at b39bb77a
+
+### Compaction
+
+| Layers | Are merged when |
+|---|---|
+| Four adjacent ones, or ten whose keys ascend with time | They have similar sizes, and none is a large deletion or mostly old versions that `since` has yet to pass |
+| The newest ones | Range scans have spent as much on seeking in them as the merge costs |
+| All | A quarter of their entries are tombstones older than `since` |
+| The oldest ones | Range deletions older than `since` hide three quarters of their entries, or a third of all |
+| One delta layer | It exceeds 64 KB, unless it is a deletion in at most eight runs |
+
+Older versions, history and expired outcomes are mostly dropped as whole files. The last 64 dropped tables keep their files until `since` passes the drop.
+
+A merge starts only if its output fits, and below the watermark only if it frees space, is small, or is overdue. Near the
+watermark a replica writes a checkpoint every second, and merges all layers when 1 entry in 32 is garbage.
+
+### Reads
+
+| Read | Method |
+|---|---|
+| Whole primary keys | Look-ups through hash tables and Bloom filters |
+| One value of an index's first column | A scan of the layers whose Bloom filter or hash table has that value |
+| Groups of an aggregate | A scan of the memtable and, if the aggregate is small and read often, of one summary of the other layers. A page adds each group over its partitions |
+| A list of at least 1,024 index keys, in a partition with at most four rows for each | A scan of the table |
+| Another prefix or range of the primary key or an index | A range scan; an index entry is followed by a look-up of its row |
+| First rows in an order | A scan in key or index order that stops at the limit, and seeks from value to value for mixed directions or for each group; otherwise a scan that keeps the top rows |
+| Changes between two timestamps | The history, or a comparison of the selected keys at both timestamps if that is estimated to be cheaper |
+
+A read waits until its timestamp is applied, and moves from the network thread to a pool after 150 µs. A page ends after 256 KB or 20 ms (that much for each 4,096 keys of a longer list, up to 2 s), and its token names the next
+key, so any replica can continue. A scan that starts with many tombstones records that range, and later scans skip it;
+repeated expiry therefore costs what it deletes, and reading the head of a queue what was claimed in the last milliseconds.
+
+Pages that wait for their connections may take an
+eighth of the worker's memory. Beyond that, reads of large pages wait, and a page that has not been sent within 1 s is discarded.
+
+To stay within the limit on mappings, a run file of up to 4 KiB is copied to native memory instead, and so is one of up to 120 KiB once 8,192
+such files are mapped.
+
+Data may be larger than memory. A look-up in a run of 4 MiB or more then reads only its own pages from the disk, while scans
+and merges use the operating system's read-ahead. While major page faults exceed a fiftieth of the small reads, all reads start in the
+pools, so that no network thread waits for the disk. That detection needs Linux.
+
+| Condition | Answer |
+|---|---|
+| The replica is copying, replaying or corrupt | Unavailable |
+| The timestamp is over 5 s ahead of the worker, or is not applied within 1 s | Unavailable |
+| A pool has 4,096 queued reads, or the read was queued for 2 s | Unavailable |
+| The timestamp is below `since` | History discarded |
+
+The gateway then asks another replica.
+
+### Checkpoints
+
+A replica writes a checkpoint every 5 to 15 s, and sooner when it has caught up, after a staged commit or a large merge, or when its memtables reach their share of
+the worker's memory. It flushes the memtables, syncs the new runs and atomically replaces its manifest. Runs are written back
+1 or 2 MiB at a time, so that a log on the same disk never waits behind a whole file. Applying the log waits when the memtables reach twice their share, or a keyspace has over 256 unmerged layers.
+
+| Event | Response |
+|---|---|
+| Restart | Replays the log from the checkpoint, and serves history back to `since` again. It serves nothing until an entry has continued the checkpoint |
+| Empty or old directory | Replays the log if it reaches back far enough; otherwise copies a checkpoint from another replica, which sends at most 128 MiB/s in all |
+| Wrong checksum, or a missing or truncated file, also in a copy that it sends | Stops serving that partition, and recovers it like an empty one |
+| Checkpoint with entries that the log has lost | Rewrites the newest layers without them, and builds its indexes and aggregates again. If it has discarded data since, it replays the log from a retained manifest instead |
+| Directory of another log | Refuses to start. One without `log-id` is recognized by its topology, or by a checkpoint at which no entry of a complete log ends. If it could also be an old directory, its files are kept in `unidentified-*` |
+| A committed change does not fit the stored row | Applies it like every replica, reports it, and builds its indexes and aggregates again |
+| Partition removed from the node | Deletes its directory once every partition has a serving replica. Until then the replica runs on, and is assigned again if it is the only one |
+| No space for a run or a copy | Closes that replica, and retries from its checkpoint. An obsolete checkpoint is deleted if its replacement does not fit beside it |
+| Failed write or sync, unknown format version, broken invariant | Stops the node with exit status 70 |

@@ -233,3 +233,10 @@ rows that it reads. A figure is the rate on all gateways over 15 s of one run. T
 
 From 6 to 24 workers, UPDATEs reach 51% of linear and reads 69%, against a target of 90%. UPDATEs are limited by the log: the workers' cores are at most 75% busy on average. Half of the reads
 are local with 6 workers, and an eighth with 24; from 24 to 48 workers reads reach 89%. An index read asks one worker of every three, so further workers do not reduce a worker's share of those.
+
+## Rules and constants at b39bb77a
+
+Two nodes are on separate hosts if their `host` settings differ. Between them:
+
+- A node's sessions share one connection to each peer. With 6 or more calls unanswered, it holds back further ones for up to half a round trip, and at most 4 ms, so that they share a packet.
+- If every zone of workers has gateways, each gateway sends its selective reads to the replica in its zone, and hedges to the others. Otherwise, with gateways on 6 or more hosts, each picks one replica of a partition.

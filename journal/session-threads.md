@@ -77,3 +77,7 @@ saturated machine, wall time makes every preempted carrier look stuck, and more 
 cost its loop the carrier runs its next eight slices in a pool, so a long statement delays the loop once and not once per page.
 At first any slice of over 2 ms of wall time had that effect. On an oversubscribed machine, preempted point UPDATEs then moved to
 the pool, which took 10% of a node's CPU.
+
+## Rules and constants at b39bb77a
+
+A session is a virtual thread that runs on the event loop of its socket, and each loop has its own connections to the nodes of its host. There, steps 1, 2 and the acknowledgment stay on one thread. Between hosts, the loops share a connection. A statement that computes for more than about 2 ms, or receives a large page or message, continues in a thread pool, and a loop that has waited behind its sessions for 50 ms serves its sockets on another thread. A loop with a few sessions that send only queries, back to back, polls instead of sleeping, and so uses a whole core. One with 100 or more sessions that is busy for half of the time polls once per millisecond, which saves wake-ups and packets.

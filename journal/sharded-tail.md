@@ -108,3 +108,87 @@ stale row, in which no method has over 3%.
 ## Tests that missed
 
 Two planted bugs survived the first random test of guards and copies, which rarely drew a changed join column or a read of the copies. Its templates now include both.
+
+## Rules and constants at b39bb77a
+
+### Commit requests
+
+A request holds the changes as the log will store them, the key hashes of its reads, the rows that it read, and the parameters and
+128-bit plan digest of each statement. The sequencer normally decodes no row of a request that has no conflict.
+
+A gateway sends a plan when it first uses it, after a mismatch, and with large statements. The sequencer keeps up to 4 MB of plans. A fold
+that needs one that it lacks, as after a change of leader, costs one mismatch.
+
+### The tail
+
+The tail is a ring with the sequencer's share of the heap, and holds one change per 256 bytes at most.
+A request that read before its start gets a mismatch. Transaction ids have a ring of their own, so ingest does not evict them.
+
+| Read | Cost of the check |
+|---|---|
+| By primary key | One hash look-up per key |
+| By equality on other columns, also for the first rows of an order within such a group | The same, in an index that is built on demand. Up to 16 such indexes exist at a time |
+| A range of an indexed column | As below, but it skips each statement of 32 rows or more whose bounds, which the gateway sends, lie outside the range |
+| Any other | A scan of the table's changes since the read, within the budget |
+
+A matching hash only selects the slower path, which compares the keys. Transaction ids are compared by hash alone, so a
+collision costs a mismatch.
+
+### Folding
+
+| Request | Method | Work |
+|---|---|---|
+| Small, with only blind writes, and UPDATEs, DELETEs or answered queries that read one table by key or index | By row | Evaluates the current version of each changed row. Other rows and statements stay encoded |
+| The same, with UPDATEs or DELETEs by key that have `EXISTS` or `IN` subqueries of other tables | By row | The same. The subqueries have accepted the row, and neither their reads nor the columns that they use have changed |
+| The same, with `INSERT ... SELECT` from one table into one without a primary key | By row | Replaces the copy of each changed row |
+| Any other small request | As a whole | Applies the tail to the carried rows and evaluates every statement again |
+| Staged and row-local | From the changes | Evaluates the statement on the tail's updates, and appends corrections |
+
+A request is also folded as a whole if a statement fails, changes a primary key or a unique column, inserts a key that has
+changed, or is an UPDATE of several rows that leaves one of them as it was; or if a row has changed that an answered query or an
+undone write read. Every method checks the results that the client has received.
+
+A request without a conflict never waits behind the folds of others. Folds run in slices of 32,768 steps between runs of 64 requests, and
+wait in a queue when a slice is used up. The plans in that queue get equal numbers of steps, so a statement that saturates the thread delays mainly itself.
+
+A fold's cost does not grow with its wait. Once an aggregate or the first rows of an order, such as a `max()`, have had 8 updates since a request's
+snapshot, the sequencer keeps the current result, of up to 256 rows, and later folds continue from it. These results take at most 4 MB. Applying
+updates to one costs 32 steps per row from the budget for scanning the tail.
+
+### Shards
+
+`TIDEMARK_JAVA_OPTIONS=-Dtidemark.shards=4` divides the tail by the hash of the primary key among 4 threads, which take over once 96 small commits are queued.
+**It is off by default**: it saves about a tenth of a saturated ordering thread's time, and costs a fifth while fewer are queued. Try it only on a leader with spare cores.
+
+1. Each shard checks, folds and appends its own keys of every request in the *run*, in order, as if all will commit.
+2. The ordering thread follows them. It adds up their folds, checks the ids, disks and reservations, and commits the request.
+3. At the first request that does not commit so, every shard removes its changes from there on. That request is ordered alone, and the rest starts another run.
+
+The log thus holds what one thread would have written.
+
+| Request | In a run |
+|---|---|
+| Without a conflict, or folded by row | Yes |
+| Folded as a whole | If one shard has all its conflicts and all its changes, as for an upsert of one row |
+| Reads a table without a primary key | No. The ordering thread holds those tables, because a fold can insert any row id |
+| Fails, is staged, or has DDL, row locks, a queue head or a reservation | No |
+
+`TIDEMARK_JAVA_OPTIONS=-Dtidemark.forcedShards=3` gives a node that many shards, and sends even a single request through them. It is meant for tests.
+
+### The benchmark
+
+The ordering thread is bound by cache misses, so **it needs a core of its own**. `sequencer_cpu_seconds_total` shows the load of each thread, and
+performance at full scale that of a cluster. `SequencerBenchmark` replays recorded requests without a log or a network:
+
+```sh
+bin/maven -q -pl gateway -am -DskipTests package dependency:copy-dependencies -DoutputDirectory=/tmp/benchmark-lib
+java @config/node.jvm.options -Xmx5g -cp 'gateway/target/classes:gateway/target/test-classes:/tmp/benchmark-lib/*' \
+  dev.tidemark.gateway.transaction.SequencerBenchmark scale=2.5 shards=4 entry-us=2000
+```
+
+| Argument | Meaning |
+|---|---|
+| `scale`, or a rate such as `BY_KEY=200000` | The multiple of the peak day, or the commits per second of one kind |
+| `lag-ms` | The age of the snapshots |
+| `entry-us` | The load in one entry, and so the length of a run |
+| `paced=1` | Requests arrive in real time, and not as fast as possible |

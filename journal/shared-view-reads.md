@@ -103,3 +103,30 @@ The plan was that anchors replace older strategies. Only `StoredFragmentNode` an
 | Corrections from all changes | Anchors need an inner join with plain facts. Shared, they are now as fast for queries |
 | An anchored group's own corrections | They need no look-ups, and writes read at too many different timestamps to share a computation |
 | `result_table` | Releases stored such views, so all but one flag would stay. It is also the only form that reads one partition for an uncached group |
+
+## Rules and constants at b39bb77a
+
+### Cached groups
+
+A gateway caches the groups that its queries and writes read often: aggregates, whether or not a view stores them, and the first rows
+that `min`, `max` and a `LIMIT` of up to 128 need. It fetches a table's changes once for all its readers, and moves a cached group to
+each reader's timestamp with them. Such a read is as exact as any other, and asks no partition, however many there are.
+Equal queries by key that start together, and so share a snapshot, are evaluated once.
+
+A gateway follows a table only while that saves more than it costs: while it changes by fewer than two row versions for each
+partition and such read, which is 12 updated rows for each read on 12 partitions. The groups take up to a sixteenth of its memory pool, at about 1 kB
+each, and the changes up to an eighth. DDL empties the cache, and so does a write of more than 32,768 row versions for its table.
+
+### Other reads
+
+A read corrects the stored rows by all changes of the inputs since the progress timestamp. From about 30 reads by key per second, a
+gateway computes these corrections once for all its readers, so that each costs one look-up in the hidden table. When maintenance is
+more than 20,000 changed rows behind, such as after a sweep, a read by key is computed from the inputs' indexes, if that takes at most 160,000 rows. Other reads wait until maintenance reaches their timestamp, for at most 30 s, and evaluate the definition if its rows then still differ too much.
+A query whose corrections take more than 512 reads, as those of a deeply nested view can, evaluates the definition if that reads at most 20,000 rows.
+
+A write, or a query that follows a write in its transaction, computes the part of the view that it needs from the inputs if that
+reads at most 2,000 rows, so that the sequencer can catch it up. Otherwise it starts from the hidden table, and catches up on the
+gateway from the inputs' changes. It evaluates the definition whatever that costs if maintenance lags, a join lacks an index, or an
+expression other than an output can fail. A write that reads a filter over one table applies the filter to that table.
+
+A join without an equality on plain columns has no index, so each change of one input reads the other input whole.

@@ -127,3 +127,30 @@ The ingest shares those 4 cores. I could not reproduce the reported livelock at 
 - A write's join runs on one thread unless both inputs have an index on its keys, and the grouping above it always does.
 - A spilled join or grouping costs 1 to 2 µs per input row on one thread, most of it for row objects outside the store.
 - `sum(DISTINCT)` reads all values of a changed group. The right rows of one key, and the rows up to a LIMIT, do not spill.
+
+## Rules and constants at b39bb77a
+
+On the gateway, sorting and the encoding of a large result use several threads. So do an aggregate over a large indexed join
+and a write of such a join's rows, with up to nine; a write needs an index on the join keys of both inputs. Below the join, workers merge the rows
+that differ only in columns that the aggregate sums or counts. All other operators of a statement run on one thread.
+
+Sums are exact, so a sum of floating-point values is rounded once and does not depend on row order. `LIMIT` in a write or a view
+breaks ties repeatably, by primary key where the order allows. A subscription breaks them by the keys of its inputs. A query with `LIMIT` and no `ORDER BY` may return any rows.
+
+| Resource | Limit | Past it |
+|---|---|---|
+| Memory of one statement | A third of the heap, on a node with all roles | 53200 |
+| Memory of all statements on a node | The node's pool | A wait, or 53000 |
+| `ORDER BY` | 64 MiB | Spills |
+| An input of a join without an index; the groups and values of an aggregate or `DISTINCT` | Half of the memory of a statement, or 16 MiB while either of the first two limits is half used | Spills |
+| The temporary file of one operator | 32 GiB | 54000 |
+
+The sizes in MiB are proportionally smaller on a heap below 2 GiB. Operators spill to the JVM's temporary directory, in queries, writes
+and subscriptions alike, and a statement that has spilled still catches up from the changes alone.
+
+Joins on indexed columns, and results without `ORDER BY`, need constant memory. If the rows of a join's second input that have one key
+exceed the memory of a statement, the join reads them from disk once for each row of the first input with that key. Without an equality, all rows
+have one key: a comparison with a scalar subquery takes one pass, and a range join of two large inputs takes quadratic time.
+
+These never spill: the rows up to a `LIMIT`, and the input of one `string_agg` or
+`array_agg`. That input counts 160 bytes and four times its size for each row, unless the aggregate's `ORDER BY` lists its argument: equal rows then count only their size.

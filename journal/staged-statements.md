@@ -120,3 +120,41 @@ one run each, with rows 100 µs apart. Buffers fill up to limits that follow fro
 | 2 million | 146 | 198 |
 | 5 million | 150 | 208 |
 | 10 million | 159 | 231 |
+
+## Rules and constants at b39bb77a
+
+### Phases
+
+| Phase | What happens |
+|---|---|
+| Scan | The gateway reads all partitions in parallel, and sends chunks of 256 KB to the log, 6 to 32 at a time according to its latency. A log entry takes at most one chunk, so small commits never wait behind many. The gateway keeps no copy |
+| Sort | Each replica sorts its chunks into runs while further ones arrive |
+| Prepare | After more than 1 MiB of chunks, the gateway waits up to 1 s for all workers to sort the rest. Reads wait at the commit only for the chunks after that, up to about 250 ms for an UPDATE of millions of rows |
+| Catch up | Further chunks cancel or replace earlier updates. Workers check new keys against the table |
+| Commit | The commit record names the stage, and replicas give its runs a timestamp |
+| Merge | A large deletion stays out of merges of similar-sized layers until `since` has passed it, and is then discarded with its rows |
+
+### Savepoints
+
+A statement that fails or is undone adds the negation of its updates to the stage, which needs no wait. Updates and chunks stay queued
+until the log has them, so a timeout or a refusal leaves the transaction usable, within the limit on what it can roll back.
+After 53100 the transaction can commit only once its whole stage fits.
+If DDL then drops a table that such a statement wrote, or changes its columns, the transaction fails with 40001.
+
+### Where rows are evaluated
+
+| Statement | Evaluated by |
+|---|---|
+| DELETE, UPDATE or INSERT ... SELECT that only filters and projects the rows of one table, as the first statement of its transaction | The workers, in parallel, once the statement is staged. The gateway forwards their chunks and references |
+| A row of such a statement that raises an error | The gateway, so that a concurrent write can still retract the error |
+| Anything else, such as joins, `generate_series`, COPY, generated row ids or `pg_sleep` | One thread of the gateway, or several for an aggregate over an indexed join |
+
+### Priority
+
+Small commits take precedence in three ways.
+
+| Mechanism | Rule |
+|---|---|
+| Throttle | A gateway slows its stages once the mean latency of its small commits exceeds 3 ms and 1.5 times their idle latency. From twice that, each stage sends 40 MB/s, or a third of it if workers evaluate its rows, and never less. A referenced chunk counts with the share of the workers that derive it |
+| Concurrency | While a worker serves over 200 small reads per second, it scans for large writes on an eighth of its threads and sorts on a quarter. Background work has its own limit |
+| Thread priority | On Linux, the threads that scan, sort, merge, write checkpoints and build indexes have a nice value 5 above that of their node. From Linux 6.12 on they also have longer time slices, so that its other threads preempt them at once. Other busy processes on the machine therefore slow large statements more than small ones |

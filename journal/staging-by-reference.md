@@ -101,3 +101,26 @@ because every local test and fault campaign would then stop covering references,
 - A replica without the scan's index has to find the rows in the table. One scan for each reference would be quadratic, so a batch shares one, and a reference carries bounds of its primary keys.
 - An expiry of 160,000 rows took 400 ms on separate machines, in serial round trips. Its catch-up was repeated until one took under 10 ms or was no faster, although it was empty. A linear
   statement now stops after a catch-up of few updates. The gain was not measured.
+
+## Rules and constants at b39bb77a
+
+Every replica already has the rows that a DELETE or UPDATE retracts, so they bypass the gateway and the log. For each page of its
+scan, a worker returns a **reference**: the snapshot's timestamp, a range of primary or index keys, a bitmap of the rows in it that
+stay, and a checksum of the chunk. Each replica derives that chunk from its own rows. A reference holds no SQL expression, so any
+WHERE clause qualifies, and later releases replay it with the same result.
+
+| Staged as rows | Reason |
+|---|---|
+| New rows, and the keys of unique constraints | Replicas do not have them |
+| The first 8,192 updates, and those of the catch-up | The gateway evaluates them |
+| A page with under 8 KB of retractions, or that selects less than a quarter of its range | Reading it on each replica would cost more |
+| A page from several key ranges, or with an index key of over 1,024 bytes | It is not one range in key order |
+
+| Event | Response |
+|---|---|
+| The scan ends | The statement waits until one replica of each partition has verified its checksums, and up to 2 s for all others |
+| A replica reports a wrong checksum | The statement fails with XX001 and writes nothing |
+| A replica finds a wrong checksum only after that | At the commit it stops serving, and recovers like a corrupt one |
+| `since` passes the snapshot | The log refuses further references with 72000. A replica retains the rows of earlier ones until it has derived them |
+| Restart, empty disk or partition move | A checkpoint holds the derived chunks, and the log replays later references |
+| A replica lacks the index | It scans the range of primary keys that the reference names |

@@ -55,3 +55,19 @@ different contents.
 A staged INSERT of 4 million narrow rows under a `jsonb_build_object` view still delayed the other table by 8.3 s with a budget of
 500 ns per byte, and by 4.2 s with 150 ns. The apply thread waits for the sorting of chunks, whose threads have a low priority, and
 the machine's load was above its number of cores.
+
+## Rules and constants at b39bb77a
+
+A view's expressions or an added column's default can make it any number of times larger than the log entry, so the work that the
+apply thread does or waits for has a budget:
+
+| Changes | Budget of one index or aggregate |
+|---|---|
+| A small transaction | At most half of what its log entry has left of the replica's memtable share, and 25 ms of CPU time |
+| A batch of staged chunks | 8 times their size, and 150 ns of CPU time per byte |
+
+Past its budget, the index or aggregate *defers* that change and the following ones. A background thread sorts them from the history
+into one layer, while the apply thread continues with new changes. Builds and these catch-ups sort in 6 MiB of heap. One that lacks
+disk space stops with a warning, and starts again once there is room. One with a row whose values exceed the
+pool for statements, or whose evaluation overflows the stack or meets an internal error, stops until the next restart.
+A checkpoint omits an index or aggregate that is behind, so a restart builds it again.

@@ -91,3 +91,11 @@ The window in bytes and the feed's cache now follow the rate, and a worker prefe
 
 CI runs it with the client library's test double, because a broker needs 45 jars. One run against a Kafka 4.1.1 broker, with two consumers on four partitions of which one was killed and
 restarted, stored each of 300,000 records once.
+
+## Rules and constants at b39bb77a
+
+An entry has at most 192 MiB. Entries commit in order, so a large one delays those behind it.
+
+Requests that arrive together share an entry. The sequencer may always have two entries in flight, and more within twice the bytes of one
+commit latency: on one host while commits are fast, and between hosts at intervals of a fraction of that latency. With at least six workers and six unanswered requests, an entry that is not full follows
+one in flight after 1 ms at the earliest.

@@ -74,3 +74,16 @@ On four shared cores of a busy machine, so the times say little.
 | Nine workers: an outage, the return, and then the loss of that zone's disks | 0 of 9 partitions in one zone; all rows readable |
 | A worker's `fsync` hangs, with `worker-down-seconds` 5 | The log is back at 42 MiB after 55 s |
 | `freight` at scale 0.01 on nine nodes; the leader's zone is down for 55 s, with `worker-down-seconds` 20 | Verified; longest correction of the steady phase 512 ms |
+
+## Rules and constants at b39bb77a
+
+The log is truncated only below checkpoints that survive as many failures as the log does. It grows, and `status` warns, while a partition has fewer:
+
+| Log replicas | Checkpoints | In how many zones |
+|---|---|---|
+| 3, in three zones | 2 | 2 |
+| 5, in three or four zones | 3 | 2 |
+| 5, in five zones | 3 | 3, or 2 while only two zones have working workers |
+| 3 or 5, and one zone has a majority | 2 or 3 | 1 |
+
+No more zones are required than have workers. So with five log replicas, three workers must remain when a zone fails, and `status` warns if they would not.
