@@ -256,7 +256,7 @@ column matched the acknowledged UPDATEs at every size; the results of the reads 
 
 **This misses the goal of 80% of linear.** Three workers hold every partition and read locally; with more, most reads cross the tunnels, which doubles the CPU time per statement.
 From 6 to 24 workers, UPDATEs reach 78% of linear and reads 68%. The workers' machines are about equally busy at every size, and the leader's is not full, so the log is not yet the limit. The leaders of the 6 and the 12 lost much time to steal.
-At 24 workers the leader receives 62 MB/s and sends 108 MB/s, and an entry commits in 8 ms. By extrapolation, its [sequencer thread](../docs/sequencer.md) is full at 330,000 UPDATEs/s.
+At 24 workers the leader receives 62 MB/s and sends 108 MB/s, and an entry commits in 8 ms. By extrapolation, its [sequencer thread](../docs/commit-path.md) is full at 330,000 UPDATEs/s.
 
 ### One hour of load
 
@@ -350,4 +350,4 @@ With 9 workers and half of the ingest, where the leader's network has room, the 
 ### 60,000 corrections per second
 
 With `--correction-rate 60000 --sessions 10000 --read-sessions 7500`, one run of 35 s committed 60,000 corrections/s at 100 / 401 ms, served as many reads, and verified.
-Ingest fell 11 s behind. The limit is the [sequencer thread](../docs/sequencer.md), which was 93% busy; the leader's tunnel was at 61%.
+Ingest fell 11 s behind. The limit is the [sequencer thread](../docs/commit-path.md), which was 93% busy; the leader's tunnel was at 61%.

@@ -4,7 +4,7 @@
 Each had its own priority rule and timeout, and gateways polled for the end of some. Nothing bounded their combined wait.
 
 **Decision.** Each is a row of `ReservationTable`, with an owner, an age, a scope and a deadline. `CommitScheduler` has the one queue of waiters, and `Sequencer` validates,
-schedules and appends. [The manual](../docs/sequencer.md#reservations) states the rules, and `ReservationInvariant` checks them in every simulation of commits.
+schedules and appends. [The manual](../docs/commit-path.md#reservations) states the rules, and `ReservationInvariant` checks them in every simulation of commits.
 
 - Age alone cannot be the priority. Small commits wait in the sequencer for `READS` and for `KEYS`, so a holder of those must not wait for an older stage.
 - Statements that do not change each other's reads share a reservation of a range. That made it possible to charge the short reservations of the newest row too ([K111](bug-k111-newest-row-reservations.md)).

@@ -203,7 +203,7 @@ With 300 million shipments, full ingest, as many reads as corrections, and `--se
 | 30,000 | about 48 / 160 | keeps up | 55% | 60% |
 | 60,000 | 126 / 1,638 | 60% of the rate | 82%, and steal | 56% |
 
-The limit is the [sequencer thread](../docs/sequencer.md), which spends 60% of its time folding conflicts on the hottest rows. At 60,000/s the generators' tunnels are also 80% busy.
+The limit is the [sequencer thread](../docs/commit-path.md), which spends 60% of its time folding conflicts on the hottest rows. At 60,000/s the generators' tunnels are also 80% busy.
 
 ### Faults under load
 

@@ -37,7 +37,7 @@ import java.util.function.Consumer;
 
 /**
  * Measures the CPU time of the threads that order requests and lay out entries. Other threads decode the recorded requests, as the
- * network does, so they are not in the ordering thread's cache. {@code docs/sequencer.md} has the command line.
+ * network does, so they are not in the ordering thread's cache. {@code journal/sharded-tail.md} has the command line.
  *
  * <p>Each argument is {@code NAME=VALUE}. The names are those of {@link #DEFAULTS}, and those of the {@link FreightMix.Kind}s, whose
  * value is a rate per second that replaces the one for {@code scale}.

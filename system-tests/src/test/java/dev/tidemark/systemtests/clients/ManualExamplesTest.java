@@ -50,7 +50,9 @@ class ManualExamplesTest extends ThreeNodeFixture {
                 output.append(runExamples(page));
             }
         }
-        assertThat(output).contains("INSERT 0 2", "COPY 1", "ALTER SYSTEM", "committed");
+        assertThat(output)
+                .contains("INSERT 0 2", "COPY 1", "ALTER SYSTEM", "committed", "dock 2")
+                .containsPattern("1 \\| +7 \\| released \\| +1");
     }
 
     /** Runs the blocks of {@code page} in one session, with the users and the COPY input that they presuppose. */

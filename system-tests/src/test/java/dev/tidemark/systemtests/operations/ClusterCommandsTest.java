@@ -175,7 +175,7 @@ class ClusterCommandsTest {
     /** Returns the names in the first column of the manual's table of metrics. */
     private static List<String> listDocumentedMetrics() throws IOException {
         List<String> names =
-                Files.readAllLines(Path.of(System.getProperty("tidemark.home"), "docs", "operations.md")).stream()
+                Files.readAllLines(Path.of(System.getProperty("tidemark.home"), "docs", "monitoring.md")).stream()
                         .dropWhile(line -> !line.startsWith("| Metric"))
                         .skip(1)
                         .takeWhile(line -> line.startsWith("|"))
