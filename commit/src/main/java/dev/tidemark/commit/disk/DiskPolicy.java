@@ -81,7 +81,6 @@ public final class DiskPolicy {
     public DiskLimits computeLimits(long minTimestamp, long lastTimestamp, boolean wasRefusing) {
         boolean refusesGrowth = computeLimit(volume -> volume.computeGrowthSurplus(wasRefusing)) < 0;
         long growthBytes = computeLimit(SharedVolume::getGrowthAllowance);
-        Optional<SharedVolume> limiting = findLimitingVolume(SharedVolume::getGrowthAllowance);
         long timestamp = usagesByNodeId.values().stream()
                 .mapToLong(WorkerUsage::timestamp)
                 .reduce(lastTimestamp, Math::min);
@@ -92,9 +91,11 @@ public final class DiskPolicy {
                 computeLimit(SharedVolume::getStagedDeletionAllowance),
                 computeLimit(SharedVolume::getDeletionAllowance),
                 computeLimit(SharedVolume::getStageQuota),
-                limiting.map(SharedVolume::getReclaimableAllowance).orElse(0L),
+                computeLimit(SharedVolume::getGrowthAllowanceAfterReclaiming) - growthBytes,
                 refusesGrowth,
-                limiting.map(SharedVolume::describeSpace).orElse(""));
+                findLimitingVolume(SharedVolume::getGrowthAllowance)
+                        .map(SharedVolume::describeSpace)
+                        .orElse(""));
     }
 
     /** Returns the lowest {@code since} at which the history is within its quota, or 0 if it is now. */

@@ -54,16 +54,15 @@ final class SharedVolume {
         return computeAllowance(getGrowthWatermark());
     }
 
-    long getReclaimableAllowance() {
-        return workerCount == 0
-                ? 0
-                : convertToAllowance(releasedBytes + Math.max(0, historyBytes - workerCount * getHistoryQuota()));
+    long getGrowthAllowanceAfterReclaiming() {
+        long excessHistoryBytes = workerCount == 0 ? 0 : Math.max(0, historyBytes - workerCount * getHistoryQuota());
+        return getGrowthAllowance() + convertToAllowance(releasedBytes + excessHistoryBytes);
     }
 
     /** Returns by how much the allowance for growth will exceed the least that is useful, once the history is within its quota. */
     long computeGrowthSurplus(boolean isRefusing) {
         long minBytes = MIN_GROWTH_BYTES + (isRefusing ? watermarks.getMarginBytes() / HYSTERESIS_DIVISOR : 0);
-        return getGrowthAllowance() + getReclaimableAllowance() - minBytes;
+        return getGrowthAllowanceAfterReclaiming() - minBytes;
     }
 
     long getUpdateAllowance() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
@@ -15,6 +16,7 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskPolicyTest {
     @ParameterizedTest
@@ -67,6 +69,23 @@ class DiskPolicyTest {
         assertThat(computeLimits(false, freeBytes, freeBytes).refusesGrowth()).isFalse();
         assertThat(computeLimits(true, freeBytes, freeBytes).refusesGrowth()).isTrue();
         assertThat(computeLimits(true, 2 * GIB, 2 * GIB).refusesGrowth()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void reclaimableSpaceIsThatOfAMajority(int nodeIdWithoutReleasedFiles) {
+        Map<Integer, DiskReport> reports = new TreeMap<>();
+        for (int id = 1; id <= 3; id++) {
+            long releasedBytes = id == nodeIdWithoutReleasedFiles ? 0 : 3 * GIB;
+            WorkerUsage usage =
+                    new WorkerUsage(1, 0, 0, releasedBytes, 0, 0, 0, HistoryUsage.EMPTY, Set.of(), Map.of());
+            reports.put(id, TestDisks.createReport("disk " + id, 100 * GIB, GIB, usage));
+        }
+        DiskLimits limits = new DiskPolicy(TestDisks.createTopology(), reports).computeLimits(0, 1, false);
+
+        assertThat(limits.growthBytes()).isZero();
+        assertThat(limits.refusesGrowth()).isFalse();
+        assertThat(limits.reclaimableBytes()).isEqualTo(GIB);
     }
 
     @Property(seed = "29", tries = 200)

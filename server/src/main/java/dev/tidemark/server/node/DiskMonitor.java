@@ -42,7 +42,7 @@ final class DiskMonitor implements AutoCloseable {
         this.disks = disks;
         this.log = log;
         this.worker = worker;
-        report = measureDisks();
+        report = createReport(measureUsage());
         slotMetrics = new SlotMetrics(registry);
         registerGauges(registry);
         if (log != null || worker != null) {
@@ -107,8 +107,10 @@ final class DiskMonitor implements AutoCloseable {
 
     private void refreshReport() {
         try {
+            // In this order, a file that is deleted in between counts as released or as free.
+            WorkerUsage usage = measureUsage();
             refreshVolumes();
-            report = measureDisks();
+            report = createReport(usage);
         } catch (RuntimeException | Error failure) {
             FailStop.halt("measuring the disks failed", failure);
         }
@@ -127,10 +129,13 @@ final class DiskMonitor implements AutoCloseable {
         }
     }
 
-    private DiskReport measureDisks() {
+    private @Nullable WorkerUsage measureUsage() {
+        return worker == null ? null : worker.measureUsage();
+    }
+
+    private DiskReport createReport(@Nullable WorkerUsage usage) {
         DiskReport.WorkerStatus workerStatus = null;
-        if (worker != null) {
-            WorkerUsage usage = worker.measureUsage();
+        if (worker != null && usage != null) {
             worker.updateDiskPressure(usage, limits);
             workerStatus = new DiskReport.WorkerStatus(disks.measureWorkerVolume(), usage);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -91,6 +92,11 @@ final class FeedConsumer implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        connection.close();
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            // The driver reports a connection that was reset after the last read without an SQLSTATE.
+            throw e.getCause() instanceof IOException ? new SQLException(e.getMessage(), "08006", e) : e;
+        }
     }
 }

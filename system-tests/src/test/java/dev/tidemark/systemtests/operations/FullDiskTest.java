@@ -148,26 +148,41 @@ class FullDiskTest {
         TestCluster.waitUntil("the disks are full, and the log and the history have released their space", () -> {
             boolean isSettled = true;
             for (NodeSummary node : cluster.describeNodes()) {
-                isSettled &= resizeBallast(node, FULL_DISK_FREE_BYTES) <= MAX_SETTLED_BYTES
-                        && node.detail().contains("disks are full");
+                long usedBytes = measureUsedBytes(node);
+                // A ballast that shrank for a merge's output would let writes resume after that merge.
+                long minLength =
+                        usedBytes <= MAX_SETTLED_BYTES ? 0 : getBallast(node).length();
+                setBallastLength(node, Math.max(minLength, DISK_BYTES - usedBytes - FULL_DISK_FREE_BYTES));
+                isSettled &= usedBytes <= MAX_SETTLED_BYTES && node.detail().contains("disks are full");
             }
             return isSettled;
         });
     }
 
-    /** Sizes a sparse file, which counts with its length, so that {@code freeBytes} remain. Returns the size of the other files. */
-    static long resizeBallast(NodeSummary node, long freeBytes) {
-        File ballast = new File(node.dataDirectory(), "ballast");
-        long usedBytes = Streams.stream(Files.fileTraverser().breadthFirst(ballast.getParentFile()))
-                .filter(file -> file.isFile() && !file.equals(ballast))
-                .mapToLong(File::length)
-                .sum();
-        try (RandomAccessFile file = new RandomAccessFile(ballast, "rw")) {
-            file.setLength(Math.max(0, DISK_BYTES - usedBytes - freeBytes));
+    /** Sizes a sparse file, which counts with its length, so that {@code freeBytes} remain. */
+    static void resizeBallast(NodeSummary node, long freeBytes) {
+        setBallastLength(node, DISK_BYTES - measureUsedBytes(node) - freeBytes);
+    }
+
+    private static void setBallastLength(NodeSummary node, long length) {
+        try (RandomAccessFile file = new RandomAccessFile(getBallast(node), "rw")) {
+            file.setLength(Math.max(0, length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return usedBytes;
+    }
+
+    /** Returns the size of the files other than the ballast. */
+    private static long measureUsedBytes(NodeSummary node) {
+        File ballast = getBallast(node);
+        return Streams.stream(Files.fileTraverser().breadthFirst(ballast.getParentFile()))
+                .filter(file -> file.isFile() && !file.equals(ballast))
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    private static File getBallast(NodeSummary node) {
+        return new File(node.dataDirectory(), "ballast");
     }
 
     private static long executeWithId(Connection connection, String requestId, String sql) throws SQLException {

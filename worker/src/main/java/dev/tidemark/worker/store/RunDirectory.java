@@ -211,9 +211,10 @@ public final class RunDirectory implements AutoCloseable {
                 && retiredPins.getFirst().holderCount.get() == 0) {
             for (Run run : retiredPins.removeFirst().protectedGarbage) {
                 runs.remove(run.getId());
-                releasedBytes.addAndGet(-run.getByteCount());
                 run.freeMemory();
                 Files.deleteIfExists(getFile(run.getId()));
+                // Last, so that the run's space always counts as released or as free.
+                releasedBytes.addAndGet(-run.getByteCount());
             }
         }
     }

@@ -1,0 +1,22 @@
+# Intermittent test failures before release 0.5.0
+
+A commit that had passed `.ci/run` on one machine failed two tests on another, which was a quarter slower.
+
+## `FullDiskTest`: a write was refused just after the space had returned
+
+The error said that 25 MiB were free, while each node reported over 74. The first guess was that the test does not wait for the limits, which follow the reports by
+up to half a second. A trace of the controller's inputs refuted it: the older limits have 25 MiB free and 57 MiB *reclaimable*, so a write waits for them instead of failing.
+The refusal needs a report in which the deleted files are neither. Reading the code showed three ways to that; the failure itself was not reproduced.
+
+| Cause | Change |
+|---|---|
+| With `max-disk-mb`, the free space was measured before the released files, so a file deleted in between was missed twice | The released files are measured first |
+| A run left the count of released bytes before its file was deleted | It leaves afterwards |
+| The reclaimable space was that of the one volume that limits growth, so one such report of three sufficed | It is what a majority will have room for, like every other limit. `DiskPolicyTest` failed without this |
+
+The trace also showed writes resuming for 0.4 s during the test's set-up, because its ballast shrank to make room for a merge. It no longer does.
+
+## `FeedConsistencyTest`: an error without an SQLSTATE
+
+The test kills a gateway while its consumer ends a stream. If the reset arrives after the last read, pgJDBC's `close` fails to send Terminate, and reports that with an empty SQLSTATE.
+The test accepts only lost connections and busy slots. Its consumer now reports that `IOException` as 08006. The product is unchanged.
