@@ -61,7 +61,9 @@ public enum TypeKind {
     /** {@link Long} that is not negative: a position in the change feed. */
     PG_LSN("pg_lsn", 3220, 3221),
     /** {@link Long} that is not negative. */
-    XID8("xid8", 5069, 271);
+    XID8("xid8", 5069, 271),
+    /** {@link String}: a sort key, a space and the label. The {@link UserType} has the name and the OIDs. */
+    ENUM("anyenum", 3500, 0);
 
     private final String sqlName;
     private final int oid;
@@ -95,7 +97,7 @@ public enum TypeKind {
         return switch (this) {
             case BOOLEAN, CHAR -> 1;
             case INT2 -> 2;
-            case INT4, OID, FLOAT4, DATE, VOID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> 4;
+            case INT4, OID, FLOAT4, DATE, VOID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, ENUM -> 4;
             case INT8, FLOAT8, TIME, TIMESTAMP, TIMESTAMPTZ, PG_LSN, XID8 -> 8;
             case UUID, INTERVAL -> 16;
             case NAME -> 64;

@@ -70,18 +70,9 @@ final class PipelineSimulation {
         users.put(
                 OTHER_USER,
                 new UserDefinition(OTHER_USER, UserDefinition.Role.ADMINISTRATOR, null, Map.of(), 1, true, false));
-        Catalog changed = new Catalog(
-                catalog.version() + 1,
-                catalog.nextId(),
-                catalog.tables(),
-                catalog.views(),
-                users,
-                catalog.settings(),
-                catalog.retiredNames(),
-                catalog.clusterVersion(),
-                catalog.publications(),
-                catalog.sequences(),
-                catalog.privileges());
+        Catalog changed = catalog.withUsersAndSettings(users, catalog.settings())
+                .withRetiredNames(catalog.retiredNames())
+                .withNextVersion();
         cluster.call(
                         SequencerProtocol.SUBMIT,
                         new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),

@@ -117,6 +117,8 @@ final class Restoration {
         return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
                 .withPublications(saved.getPublications())
                 .withSequences(saved.sequences())
+                .withTypes(saved.types())
+                .withComments(saved.comments())
                 .withPrivileges(RestoredUsers.mergePrivileges(saved, current))
                 .withNextVersion()
                 .withUsersAndSettings(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param publications null instead of {@link Publications#NONE}
  * @param sequences by id, without those that their columns describe. {@link Sequences} knows all.
  * @param privileges null instead of {@link Privileges#NONE}
+ * @param types the enums and domains by id
  */
 public record Catalog(
         long version,
@@ -35,7 +37,9 @@ public record Catalog(
         @Since(ClusterVersion.V0_5) int clusterVersion,
         @Since(ClusterVersion.V0_5) @Nullable Publications publications,
         @Since(ClusterVersion.V0_5) Map<Integer, SequenceDefinition> sequences,
-        @Since(ClusterVersion.V0_5) @Nullable Privileges privileges) {
+        @Since(ClusterVersion.V0_5) @Nullable Privileges privileges,
+        @Since(ClusterVersion.V0_5) Map<Integer, TypeDefinition> types,
+        @Since(ClusterVersion.V0_5) Map<CommentTarget, String> comments) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,
@@ -56,6 +60,8 @@ public record Catalog(
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
         publications = Publications.NONE.equals(publications) ? null : publications;
         sequences = Objects.requireNonNullElse(sequences, Map.of());
+        types = Objects.requireNonNullElse(types, Map.of());
+        comments = Objects.requireNonNullElse(comments, Map.of());
         privileges = Privileges.NONE.equals(privileges) ? null : privileges;
         if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
             tables = new TreeMap<>(tables);
@@ -71,52 +77,19 @@ public record Catalog(
             Map<Integer, ViewDefinition> views,
             Map<String, UserDefinition> users,
             Map<String, String> settings) {
-        this(version, nextId, tables, views, users, settings, Map.of(), 0, null, Map.of(), null);
+        this(version, nextId, tables, views, users, settings, Map.of(), 0, null, Map.of(), null, Map.of(), Map.of());
     }
 
     public Catalog withRetiredNames(Map<RetiredNames.Name, Long> names) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                names,
-                clusterVersion,
-                publications,
-                sequences,
-                privileges);
+        return createCopy(builder -> builder.retiredNames = names);
     }
 
     public Catalog withNextVersion() {
-        return new Catalog(
-                version + 1,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                clusterVersion,
-                publications,
-                sequences,
-                privileges);
+        return withVersion(version + 1);
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(
-                newVersion,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                clusterVersion,
-                publications,
-                sequences,
-                privileges);
+        return createCopy(builder -> builder.version = newVersion);
     }
 
     /** Returns this catalog with a version that no other catalog of this process has, so that caches tell their plans apart. */
@@ -130,65 +103,38 @@ public record Catalog(
     }
 
     public Catalog withClusterVersion(int number) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                number,
-                publications,
-                sequences,
-                privileges);
+        return createCopy(builder -> builder.clusterVersion = number);
     }
 
     /** Returns this catalog with other relations, whose ids are below {@code newNextId}. */
     public Catalog withDefinitions(
             int newNextId, Map<Integer, TableDefinition> newTables, Map<Integer, ViewDefinition> newViews) {
-        return new Catalog(
-                version,
-                newNextId,
-                newTables,
-                newViews,
-                users,
-                settings,
-                Map.of(),
-                clusterVersion,
-                publications,
-                sequences,
-                privileges);
+        return createCopy(builder -> {
+            builder.nextId = newNextId;
+            builder.tables = newTables;
+            builder.views = newViews;
+            builder.retiredNames = Map.of();
+        });
     }
 
     public Catalog withUsersAndSettings(Map<String, UserDefinition> newUsers, Map<String, String> newSettings) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                newUsers,
-                newSettings,
-                Map.of(),
-                clusterVersion,
-                publications,
-                sequences,
-                privileges);
+        return createCopy(builder -> {
+            builder.users = newUsers;
+            builder.settings = newSettings;
+            builder.retiredNames = Map.of();
+        });
     }
 
     public Catalog withSequences(Map<Integer, SequenceDefinition> newSequences) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                clusterVersion,
-                publications,
-                newSequences,
-                privileges);
+        return createCopy(builder -> builder.sequences = newSequences);
+    }
+
+    public Catalog withTypes(Map<Integer, TypeDefinition> newTypes) {
+        return createCopy(builder -> builder.types = newTypes);
+    }
+
+    public Catalog withComments(Map<CommentTarget, String> newComments) {
+        return createCopy(builder -> builder.comments = newComments);
     }
 
     public Privileges getPrivileges() {
@@ -196,18 +142,7 @@ public record Catalog(
     }
 
     public Catalog withPrivileges(Privileges newPrivileges) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                clusterVersion,
-                publications,
-                sequences,
-                newPrivileges);
+        return createCopy(builder -> builder.privileges = newPrivileges);
     }
 
     public Publications getPublications() {
@@ -215,18 +150,7 @@ public record Catalog(
     }
 
     public Catalog withPublications(Publications newPublications) {
-        return new Catalog(
-                version,
-                nextId,
-                tables,
-                views,
-                users,
-                settings,
-                retiredNames,
-                clusterVersion,
-                newPublications,
-                sequences,
-                privileges);
+        return createCopy(builder -> builder.publications = newPublications);
     }
 
     /** Returns whether every node supports what {@code required} has introduced, and always will. */
@@ -266,5 +190,41 @@ public record Catalog(
                 .findFirst()
                 .orElseThrow(() -> new SqlException(
                         SqlState.UNDEFINED_TABLE, "materialized view fragment " + fragmentId + " does not exist"));
+    }
+
+    private Catalog createCopy(Consumer<Builder> change) {
+        Builder builder = new Builder();
+        change.accept(builder);
+        return new Catalog(
+                builder.version,
+                builder.nextId,
+                builder.tables,
+                builder.views,
+                builder.users,
+                builder.settings,
+                builder.retiredNames,
+                builder.clusterVersion,
+                builder.publications,
+                builder.sequences,
+                builder.privileges,
+                builder.types,
+                builder.comments);
+    }
+
+    /** The components of a copy. */
+    private final class Builder {
+        private long version = version();
+        private int nextId = nextId();
+        private Map<Integer, TableDefinition> tables = tables();
+        private Map<Integer, ViewDefinition> views = views();
+        private Map<String, UserDefinition> users = users();
+        private Map<String, String> settings = settings();
+        private Map<RetiredNames.Name, Long> retiredNames = retiredNames();
+        private int clusterVersion = clusterVersion();
+        private @Nullable Publications publications = publications();
+        private Map<Integer, SequenceDefinition> sequences = sequences();
+        private @Nullable Privileges privileges = privileges();
+        private Map<Integer, TypeDefinition> types = types();
+        private Map<CommentTarget, String> comments = comments();
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial whether the sequence is a default, which can be replaced, instead of an identity
  * @param notNullName the name of the NOT NULL constraint, or null if it derives from the current names of the table and the column
  * @param defaultRounding null if {@code defaultValue} is exact
+ * @param domain the declared type if that is a domain. {@code type} is then that of its values.
  */
 public record ColumnDefinition(
         String name,
@@ -35,7 +37,8 @@ public record ColumnDefinition(
         boolean wasNullable,
         boolean serial,
         @Nullable String notNullName,
-        @Since(ClusterVersion.V0_5) @Nullable DefaultRounding defaultRounding) {
+        @Since(ClusterVersion.V0_5) @Nullable DefaultRounding defaultRounding,
+        @Since(ClusterVersion.V0_5) TypeDefinition.@Nullable Domain domain) {
     public static final String DROPPED_NAME_PREFIX = "$dropped_";
 
     /** Releases up to 0.2.0 stored a constant default after rounding it to the type that its column had then. */
@@ -64,11 +67,12 @@ public record ColumnDefinition(
     }
 
     public static ColumnDefinition of(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, false, false, null, false, false, null, null);
+        return new ColumnDefinition(
+                name, type, false, null, null, null, false, false, null, false, false, null, null, null);
     }
 
     public static ColumnDefinition createHidden(String name, SqlType type) {
-        return new ColumnDefinition(name, type, false, null, null, null, true, false, null, false, false, null, null);
+        return of(name, type).withHidden(true);
     }
 
     /** Returns whether each write computes it from the new row. {@link #defaultValue} is then that expression, whose columns are positions. */
@@ -97,46 +101,48 @@ public record ColumnDefinition(
     }
 
     public ColumnDefinition withName(String newName) {
-        return withDeclaration(newName, type, notNull, wasNullable, notNullName);
+        return createCopy(builder -> builder.name = newName);
     }
 
     public ColumnDefinition withHidden(boolean isHidden) {
-        return new ColumnDefinition(
-                name,
-                type,
-                notNull,
-                defaultValue,
-                missingValue,
-                sequenceId,
-                isHidden,
-                generatedAlways,
-                numbering,
-                wasNullable,
-                serial,
-                notNullName,
-                defaultRounding);
+        return createCopy(builder -> builder.hidden = isHidden);
     }
 
     public ColumnDefinition withType(SqlType newType) {
-        return withDeclaration(name, newType, notNull, wasNullable, notNullName);
+        return createCopy(builder -> builder.type = newType);
+    }
+
+    public ColumnDefinition withDomain(TypeDefinition.@Nullable Domain newDomain) {
+        return createCopy(builder -> builder.domain = newDomain);
+    }
+
+    /** Returns its own default, or else that of its domain. */
+    public @Nullable Expression findEffectiveDefault() {
+        return defaultValue == null && domain != null ? domain.defaultValue() : defaultValue;
     }
 
     public ColumnDefinition withNotNull(boolean isNotNull) {
-        return withDeclaration(name, type, isNotNull, wasNullable, isNotNull ? notNullName : null);
+        return createCopy(builder -> {
+            builder.notNull = isNotNull;
+            builder.notNullName = isNotNull ? notNullName : null;
+        });
     }
 
     public ColumnDefinition withNotNullName(@Nullable String constraintName) {
-        return withDeclaration(name, type, notNull, wasNullable, constraintName);
+        return createCopy(builder -> builder.notNullName = constraintName);
     }
 
     /** Returns the column with a NOT NULL constraint that rows at earlier timestamps may violate. */
     public ColumnDefinition withAddedNotNull() {
-        return withDeclaration(name, type, true, true, notNullName);
+        return createCopy(builder -> {
+            builder.notNull = true;
+            builder.wasNullable = true;
+        });
     }
 
     /** Returns the column for a table that has no earlier rows. */
     public ColumnDefinition withoutHistory() {
-        return withDeclaration(name, type, notNull, false, notNullName).withMissingValue(null);
+        return createCopy(builder -> builder.wasNullable = false).withMissingValue(null);
     }
 
     /** Replaces the default by the exact {@code value}. */
@@ -145,11 +151,14 @@ public record ColumnDefinition(
     }
 
     public ColumnDefinition withDefault(@Nullable Expression value, @Nullable DefaultRounding rounding) {
-        return withValues(value, rounding, missingValue);
+        return createCopy(builder -> {
+            builder.defaultValue = value;
+            builder.defaultRounding = rounding;
+        });
     }
 
     public ColumnDefinition withMissingValue(@Nullable Object value) {
-        return withValues(defaultValue, defaultRounding, value);
+        return createCopy(builder -> builder.missingValue = value);
     }
 
     public ColumnDefinition withSequence(
@@ -157,59 +166,49 @@ public record ColumnDefinition(
             boolean isGeneratedAlways,
             boolean isSerial,
             @Nullable Numbering newNumbering) {
-        return new ColumnDefinition(
-                name,
-                type,
-                notNull,
-                defaultValue,
-                missingValue,
-                newSequenceId,
-                hidden,
-                isGeneratedAlways,
-                newNumbering,
-                wasNullable,
-                isSerial,
-                notNullName,
-                defaultRounding);
+        return createCopy(builder -> {
+            builder.sequenceId = newSequenceId;
+            builder.generatedAlways = isGeneratedAlways;
+            builder.serial = isSerial;
+            builder.numbering = newNumbering;
+        });
     }
 
-    private ColumnDefinition withDeclaration(
-            String newName,
-            SqlType newType,
-            boolean isNotNull,
-            boolean isFormerlyNullable,
-            @Nullable String newNotNullName) {
+    private ColumnDefinition createCopy(Consumer<Builder> change) {
+        Builder builder = new Builder();
+        change.accept(builder);
         return new ColumnDefinition(
-                newName,
-                newType,
-                isNotNull,
-                defaultValue,
-                missingValue,
-                sequenceId,
-                hidden,
-                generatedAlways,
-                numbering,
-                isFormerlyNullable,
-                serial,
-                newNotNullName,
-                defaultRounding);
+                builder.name,
+                builder.type,
+                builder.notNull,
+                builder.defaultValue,
+                builder.missingValue,
+                builder.sequenceId,
+                builder.hidden,
+                builder.generatedAlways,
+                builder.numbering,
+                builder.wasNullable,
+                builder.serial,
+                builder.notNullName,
+                builder.defaultRounding,
+                builder.domain);
     }
 
-    private ColumnDefinition withValues(
-            @Nullable Expression newDefault, @Nullable DefaultRounding newRounding, @Nullable Object newMissingValue) {
-        return new ColumnDefinition(
-                name,
-                type,
-                notNull,
-                newDefault,
-                newMissingValue,
-                sequenceId,
-                hidden,
-                generatedAlways,
-                numbering,
-                wasNullable,
-                serial,
-                notNullName,
-                newRounding);
+    /** The components of a copy. */
+    private final class Builder {
+        private String name = name();
+        private SqlType type = type();
+        private boolean notNull = notNull();
+        private @Nullable Expression defaultValue = defaultValue();
+        private @Nullable Object missingValue = missingValue();
+        private @Nullable Integer sequenceId = sequenceId();
+        private boolean hidden = hidden();
+        private boolean generatedAlways = generatedAlways();
+        private @Nullable Numbering numbering = numbering();
+        private boolean wasNullable = wasNullable();
+        private boolean serial = serial();
+        private @Nullable String notNullName = notNullName();
+        private @Nullable DefaultRounding defaultRounding = defaultRounding();
+        private TypeDefinition.@Nullable Domain domain = domain();
     }
 }

@@ -1,16 +1,20 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.CommentTarget;
 import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.TypeDefinition;
 import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.logical.Relations;
@@ -20,6 +24,7 @@ import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.Texts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +38,8 @@ final class CatalogEditor {
     private final Map<Integer, TableDefinition> tables;
     private final Map<Integer, ViewDefinition> views;
     private final Map<Integer, SequenceDefinition> sequences;
+    private final Map<Integer, TypeDefinition> types;
+    private final Map<CommentTarget, String> comments;
     private final Map<String, UserDefinition> users;
     private final Map<String, String> settings;
     private final List<SqlError> notices = new ArrayList<>();
@@ -48,6 +55,8 @@ final class CatalogEditor {
         tables = new TreeMap<>(original.tables());
         views = new TreeMap<>(original.views());
         sequences = new TreeMap<>(original.sequences());
+        types = new TreeMap<>(original.types());
+        comments = new LinkedHashMap<>(original.comments());
         users = new TreeMap<>(original.users());
         settings = new TreeMap<>(original.settings());
         publications = original.getPublications();
@@ -72,7 +81,9 @@ final class CatalogEditor {
                 original.clusterVersion(),
                 publications,
                 Collections.unmodifiableMap(new TreeMap<>(sequences)),
-                privileges);
+                privileges,
+                ImmutableMap.copyOf(types),
+                ImmutableMap.copyOf(comments));
     }
 
     DdlStep.Result buildResult(List<StatementPlan.Write> writes) {
@@ -103,6 +114,14 @@ final class CatalogEditor {
 
     Map<Integer, SequenceDefinition> getSequences() {
         return sequences;
+    }
+
+    Map<Integer, TypeDefinition> getTypes() {
+        return types;
+    }
+
+    Map<CommentTarget, String> getComments() {
+        return comments;
     }
 
     Map<String, UserDefinition> getUsers() {
@@ -189,12 +208,24 @@ final class CatalogEditor {
                     "the catalog can have at most " + Limits.MAX_RELATION_COUNT
                             + " tables and views, including sequences");
         }
+        checkSchema(name);
+        checkNoType(name.name());
+        return checkNewName(name.name(), ifNotExists);
+    }
+
+    /** As in PostgreSQL, where each table has a type of its name, types share the namespace of tables and views. */
+    void checkNoType(String name) {
+        if (UserTypes.findByName(types.values(), name) != null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+        }
+    }
+
+    static void checkSchema(QualifiedName name) {
         if (!name.canResolveIn(QualifiedName.PUBLIC_SCHEMA)) {
             throw ObjectIds.SCHEMA_NAMES.containsValue(name.schema())
                     ? new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")
                     : new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name.schema() + "\" does not exist");
         }
-        return checkNewName(name.name(), ifNotExists);
     }
 
     boolean checkNewName(String name, boolean ifNotExists) {

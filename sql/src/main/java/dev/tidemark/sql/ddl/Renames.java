@@ -19,6 +19,7 @@ final class Renames {
     /** Returns {@code table} with its new name, or with that of a column. */
     static TableDefinition applyRename(CatalogEditor catalog, TableDefinition table, Definition.Rename rename) {
         if (rename.columnName() == null) {
+            catalog.checkNoType(rename.newName());
             catalog.checkNewName(rename.newName(), false);
             new DependentViews(catalog, table)
                     .checkNoViewHas(SchemaReferences::regclassIds, "renaming a table whose name");

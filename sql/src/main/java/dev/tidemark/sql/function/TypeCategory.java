@@ -8,6 +8,7 @@ public enum TypeCategory {
     ARRAY('A'),
     BOOLEAN('B'),
     DATE_TIME('D'),
+    ENUM('E'),
     NUMBER('N'),
     PSEUDO('P'),
     STRING('S'),
@@ -41,6 +42,7 @@ public enum TypeCategory {
             case RECORD, VOID -> PSEUDO;
             case INT2VECTOR -> ARRAY;
             case CHAR -> INTERNAL;
+            case ENUM -> ENUM;
             case UNKNOWN -> UNKNOWN;
         };
     }

@@ -31,6 +31,7 @@ public enum TypeFunction {
             TypeKind.JSON,
             TypeKind.JSONB,
             TypeKind.RECORD,
+            TypeKind.ENUM,
             TypeKind.VOID);
 
     /** Returns this function of {@code type} as a {@code regproc} value. */
@@ -52,7 +53,9 @@ public enum TypeFunction {
 
     private long getOid(SqlType type) {
         return ordinal()
-                + (type.isArray() ? FIRST_ARRAY_OID : FIRST_SCALAR_OID + (long) type.getOid() * values().length);
+                + (type.isArray()
+                        ? FIRST_ARRAY_OID
+                        : FIRST_SCALAR_OID + (long) type.kind().getOid() * values().length);
     }
 
     private String getName(SqlType type) {

@@ -12,8 +12,8 @@ import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.function.TypeCategory;
 import dev.tidemark.sql.function.TypeFunction;
+import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,7 +93,7 @@ final class ServerTables {
     }
 
     private static Stream<SqlType> listTypes() {
-        return Arrays.stream(TypeKind.values())
+        return TypeNames.listBuiltInKinds().stream()
                 .map(SqlType::of)
                 .flatMap(
                         type -> type.kind().getArrayOid() == 0 ? Stream.of(type) : Stream.of(type, type.toArrayType()));

@@ -39,7 +39,7 @@ final class BinaryFormats {
         try {
             Object value = type.isArray()
                     ? ValueMeter.evaluate(BinaryFormats::readArray, input, type.toElementType())
-                    : TypeModifiers.applyModifiers(readScalar(input, type.kind()), type, false);
+                    : TypeModifiers.applyModifiers(readScalar(input, type), type, false);
             checkFormat(!input.hasRemaining(), type);
             return value;
         } catch (BufferUnderflowException e) {
@@ -47,7 +47,8 @@ final class BinaryFormats {
         }
     }
 
-    private static Object readScalar(ByteBuffer input, TypeKind kind) {
+    private static Object readScalar(ByteBuffer input, SqlType type) {
+        TypeKind kind = type.kind();
         return switch (kind) {
             case BOOLEAN -> input.get() != 0;
             case INT2 -> Long.valueOf(input.getShort());
@@ -85,18 +86,18 @@ final class BinaryFormats {
             }
             case JSONB -> {
                 checkFormat(input.get() == JSONB_VERSION, SqlType.JSONB);
-                yield readText(input, kind);
+                yield readText(input, type);
             }
-            case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN, VOID -> readText(input, kind);
+            case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN, VOID, ENUM -> readText(input, type);
             case RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, INT2VECTOR ->
                 throw SqlException.createUnsupported("binary input of type " + kind.getSqlName());
         };
     }
 
-    private static Object readText(ByteBuffer input, TypeKind kind) {
+    private static Object readText(ByteBuffer input, SqlType type) {
         String text = ValueFormats.decodeUtf8(input.array(), input.arrayOffset() + input.position(), input.remaining());
         input.position(input.limit());
-        return ValueFormats.parseText(text, SqlType.of(kind), ZoneOffset.UTC);
+        return ValueFormats.parseText(text, type.withoutModifiers(), ZoneOffset.UTC);
     }
 
     private static long convertDate(int postgresDay) {
@@ -197,7 +198,7 @@ final class BinaryFormats {
             case CHAR -> Arrays.copyOf(((String) value).getBytes(StandardCharsets.UTF_8), 1);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> Ints.toByteArray((int) ((Row) value).getLong(0));
             case INT2VECTOR -> formatArray((Row) value, SqlType.INT2, 0);
-            case TEXT, VARCHAR, BPCHAR, NAME, JSON, UNKNOWN, VOID, RECORD ->
+            case TEXT, VARCHAR, BPCHAR, NAME, JSON, UNKNOWN, VOID, RECORD, ENUM ->
                 ValueFormats.formatText(value, type, ZoneOffset.UTC).getBytes(StandardCharsets.UTF_8);
         };
     }

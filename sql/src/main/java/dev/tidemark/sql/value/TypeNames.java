@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,7 @@ public final class TypeNames {
             "setof");
 
     static {
-        for (TypeKind kind : TypeKind.values()) {
+        for (TypeKind kind : listBuiltInKinds()) {
             KINDS_BY_NAME.put(kind.getCatalogName(), kind);
             KINDS_BY_NAME.put(kind.getSqlName(), kind);
             TYPES_BY_OID.put(kind.getOid(), SqlType.of(kind));
@@ -97,6 +98,17 @@ public final class TypeNames {
     }
 
     private TypeNames() {}
+
+    public static Set<TypeKind> listBuiltInKinds() {
+        return EnumSet.complementOf(EnumSet.of(TypeKind.ENUM));
+    }
+
+    /** Returns whether {@link #resolveType} knows {@code name}, if only as unsupported. */
+    public static boolean isBuiltIn(String name) {
+        return KINDS_BY_NAME.containsKey(name.startsWith("_") ? name.substring(1) : name)
+                || UNSUPPORTED_NAMES.contains(name)
+                || name.equals("float");
+    }
 
     /** Returns the type with {@code oid}, or null if there is none. */
     public static @Nullable SqlType findType(int oid) {

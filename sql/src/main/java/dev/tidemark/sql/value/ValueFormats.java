@@ -88,6 +88,7 @@ public final class ValueFormats {
             case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
             case CHAR -> Texts.sliceCharacters(text, 0, 1);
             case UUID -> parseUuid(text);
+            case ENUM -> EnumValues.parseLabel(text, type);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {
                 byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
                 long simple = IsoTimestampParser.parseBytes(bytes, 0, bytes.length, kind, zone);
@@ -125,6 +126,7 @@ public final class ValueFormats {
             case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB, XID8 ->
                 value.toString();
             case PG_LSN -> LsnFormat.formatText((Long) value);
+            case ENUM -> EnumValues.getLabel((String) value);
             case FLOAT4, FLOAT8 -> Floats.formatText((Double) value, type.kind());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
             case BPCHAR ->
