@@ -228,7 +228,10 @@ public record CommitRequest(
      */
     public record ReservationRequest(
             long ownerId, long timeoutMicros, boolean evenIfFarBehind, long catalogTimeoutMicros) {
-        /** The sequencer shortens longer timeouts to this. */
+        /** The sequencer shortens a longer {@code timeoutMicros} to this. */
         public static final long MAX_TIMEOUT_MICROS = 500_000;
+
+        /** The same for {@code catalogTimeoutMicros}, which delays only DDL. */
+        public static final long MAX_CATALOG_TIMEOUT_MICROS = 5_000_000;
     }
 }

@@ -159,7 +159,7 @@ final class CommitScheduler {
             grantCatalog(request);
         } else {
             if (request.reservation() instanceof ReservationRequest terms) {
-                updateShortReservations(request, terms.ownerId(), response);
+                updateOwnerReservations(request, terms.ownerId(), response);
             }
             if (request.stage() instanceof CommitRequest.StageCommit stage) {
                 updateStageReservations(request, stage.stageId(), response);
@@ -309,7 +309,7 @@ final class CommitScheduler {
                     new ReservationId(Kind.CATALOG, terms.ownerId()),
                     request.arrivalTimestamp(),
                     new ReservationScope.CatalogVersion(),
-                    Math.min(terms.catalogTimeoutMicros(), ReservationRequest.MAX_TIMEOUT_MICROS));
+                    Math.min(terms.catalogTimeoutMicros(), ReservationRequest.MAX_CATALOG_TIMEOUT_MICROS));
         }
     }
 
@@ -328,12 +328,12 @@ final class CommitScheduler {
                 .anyMatch(commit -> commit.arrivalMicros() <= maxArrivalMicros && commit.isReadyToCommit());
     }
 
-    private void updateShortReservations(CommitRequest request, long ownerId, SequencerResponse response) {
+    private void updateOwnerReservations(CommitRequest request, long ownerId, SequencerResponse response) {
         if (!(response instanceof SequencerResponse.Mismatch mismatch && mismatch.reserved())) {
             releaseReservation(Kind.READS, request);
-            releaseReservation(Kind.CATALOG, request);
         }
         if (!(response instanceof SequencerResponse.Mismatch)) {
+            releaseReservation(Kind.CATALOG, request);
             ranges.removeWaiter(ownerId);
         }
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.sequencer;
 
 import com.google.common.base.Verify;
+import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import java.util.ArrayList;
@@ -53,7 +54,8 @@ final class Reservation {
 
     /** Returns whether it ends within {@link CommitRequest.ReservationRequest#MAX_TIMEOUT_MICROS}, so that commits wait for it in the sequencer. */
     boolean isShort() {
-        return id.kind() == ReservationId.Kind.READS || id.kind() == ReservationId.Kind.CATALOG;
+        return (id.kind() == ReservationId.Kind.READS || id.kind() == ReservationId.Kind.CATALOG)
+                && deadlineMicros - grantMicros <= CommitRequest.ReservationRequest.MAX_TIMEOUT_MICROS;
     }
 
     long getGrantMicros() {

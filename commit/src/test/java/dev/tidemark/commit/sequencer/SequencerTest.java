@@ -116,10 +116,7 @@ class SequencerTest {
 
     @Test
     void catalogReservationTimesOut() {
-        log.draftInsert(1)
-                .withCatalogVersion(0)
-                .withCatalogTimeout(7, Long.MAX_VALUE)
-                .submit();
+        log.draftInsert(1).withCatalogVersion(0).withCatalogTimeout(7, 500_000).submit();
         CompletableFuture<SequencerResponse> ddl =
                 log.draftInsert(0).withCatalogChange().submit();
         log.advanceClock(499_999);
@@ -128,6 +125,32 @@ class SequencerTest {
         log.advanceClock(1);
 
         assertThat(ddl.getNow(null)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void longCatalogReservationDefersDdlOnItsGatewayUntilItTimesOut() {
+        log.draftInsert(1)
+                .withCatalogVersion(0)
+                .withCatalogTimeout(7, Long.MAX_VALUE)
+                .submit();
+        log.advanceClock(4_999_999);
+        assertResponse(log.draftInsert(0).withCatalogChange(), SequencerResponse.Deferred.class);
+        assertResponse(log.draftInsert(2), Committed.class);
+
+        log.advanceClock(1);
+
+        assertResponse(log.draftInsert(0).withCatalogChange(), Committed.class);
+    }
+
+    @Test
+    void catalogReservationOutlastsMismatch() {
+        RequestDraft stale = log.draftInsert(1).withRead(selectKey(2)).withCatalogTimeout(7, 20_000);
+        assertResponse(log.draftInsert(2), Committed.class);
+        log.draftInsert(1).withCatalogVersion(0).withCatalogTimeout(7, 20_000).submit();
+
+        assertResponse(stale, Mismatch.class);
+
+        assertThat(log.draftInsert(0).withCatalogChange().submit()).isNotDone();
     }
 
     @Test

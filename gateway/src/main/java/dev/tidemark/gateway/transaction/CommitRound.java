@@ -208,6 +208,7 @@ final class CommitRound {
                 mayFold && head == null && !holdsReservation && Integer.bitCount(mismatchCount) == 1
                         ? QueueHeadReader.readRefills(liveTransaction, state.getSource())
                         : Map.of();
+        long buildStartNanos = cluster.platform().getNanos();
         while (true) {
             CommitRequest request = RequestBuilder.build(
                     evaluator,
@@ -233,7 +234,9 @@ final class CommitRound {
                 case SequencerResponse.Deferred(ReservationId reservationId) -> awaitReservation(reservationId);
                 case SequencerResponse.LockUnavailable _ -> awaitLocks();
                 case SequencerResponse.CatalogMismatch _ -> {
-                    reservations.recordCatalogMismatch();
+                    long responseNanos = cluster.platform().getNanos();
+                    reservations.recordCatalogMismatch(responseNanos - buildStartNanos);
+                    buildStartNanos = responseNanos;
                     // The request keeps its read timestamp, because further DDL could arrive during every catch-up.
                     evaluator.moveTo(refreshSnapshot().withTimestamp(liveTransaction.getTimestamp()));
                     // A new catalog version also announces the markers of purged outcomes.

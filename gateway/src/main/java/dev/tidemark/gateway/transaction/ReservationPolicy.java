@@ -40,6 +40,10 @@ final class ReservationPolicy {
     private int slowCount;
     private long firstSlowMicros;
     private int catalogMismatchCount;
+
+    /** The longest time from the start of a request's construction to a response that its catalog was outdated. */
+    private long maxOutdatedMicros;
+
     private boolean hasOutlastedReservation;
     private boolean isReserved;
 
@@ -84,14 +88,17 @@ final class ReservationPolicy {
         if (doublingCount < 0) {
             return terms;
         }
-        long timeoutMicros = MIN_TIMEOUT_MICROS << Math.min(doublingCount, MAX_GRANTED_COUNT);
+        long timeoutMicros = (MIN_TIMEOUT_MICROS << Math.min(doublingCount, MAX_GRANTED_COUNT))
+                + CATCH_UP_FACTOR * maxOutdatedMicros;
         return terms == null
                 ? new ReservationRequest(ownerId, 0, false, timeoutMicros)
                 : new ReservationRequest(ownerId, terms.timeoutMicros(), terms.evenIfFarBehind(), timeoutMicros);
     }
 
-    void recordCatalogMismatch() {
+    /** Notes a request with an outdated catalog. Building it for that catalog and sending it took {@code requestNanos}. */
+    void recordCatalogMismatch(long requestNanos) {
         catalogMismatchCount++;
+        maxOutdatedMicros = Math.max(maxOutdatedMicros, TimeUnit.NANOSECONDS.toMicros(requestNanos));
     }
 
     /** Notes the {@code mismatch} that a call returned after {@code callNanos}. */

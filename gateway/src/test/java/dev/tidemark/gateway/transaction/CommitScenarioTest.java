@@ -229,6 +229,26 @@ class CommitScenarioTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400, 1_000})
+    void slowWriteCommitsBesideContinuousDdl(int workerDelayMillis) {
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(workerDelayMillis));
+        CompletableFuture<CommitReport> report = new CompletableFuture<>();
+        SimulatedClient migration = createClient("migration");
+        platform.runInBackground(() -> {
+            for (int index = 0; !report.isDone(); index++) {
+                migration.executeDdl("CREATE TABLE unrelated_" + index + " (id bigint PRIMARY KEY)");
+                platform.sleep(TimeUnit.MILLISECONDS.toNanos(50), new Cancellation());
+            }
+        });
+
+        // Each attempt reads the outcome of the request id from a worker.
+        runToCompletion(() -> report.complete(client.executeWrite("INSERT INTO audit VALUES (1, 2)", REQUEST_ID)));
+
+        assertThat(report.join().error()).isNull();
+        assertThat(report.join().statistics().attemptCount()).isEqualTo(4);
+    }
+
     @Test
     void newTimedIdNeedsNoProbe() {
         runToCompletion(() -> {
