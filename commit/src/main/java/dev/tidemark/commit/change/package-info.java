@@ -13,6 +13,16 @@
  *
  * <p>A statement that is answered before the commit keeps a {@link dev.tidemark.commit.change.ReceivedResult}, which every later
  * evaluation must give again. A query that may be large is a {@link dev.tidemark.commit.change.StreamedQuery} instead.
+ *
+ * <p>One thread at a time uses a transaction and its parts. Compiled plans are immutable, and sessions share them.
+ *
+ * <ul>
+ * <li>An evaluation reads all inputs and checks all new keys at one timestamp.
+ * <li>The read set covers everything that the change set depends on, including absent keys and the inputs of views.
+ * <li>Evaluation is repeatable on any node: the time, random values, identity values and the order of ties depend only on the statement and
+ *     its rows.
+ * <li>An error belongs to the row that caused it, and is retracted with that row.
+ * </ul>
  */
 @NullMarked
 package dev.tidemark.commit.change;
