@@ -17,6 +17,7 @@ import java.io.PrintWriter;
 import java.sql.SQLException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The entry point of {@code tidemark workload}. Exit codes: 0 verified, 1 violation, 2 usage error, 3 failure. */
@@ -27,17 +28,25 @@ import picocli.CommandLine.Option;
 public final class WorkloadCommand {
     private static final int EXIT_CODE_FAILURE = 3;
 
-    @Option(
-            names = {"-h", "--help"},
-            usageHelp = true,
-            description = "Show this help.")
-    boolean help;
+    @Mixin
+    HelpOption help = new HelpOption();
+
+    static final class HelpOption {
+        @Option(
+                names = {"-h", "--help"},
+                usageHelp = true,
+                description = "Show this help.")
+        boolean isRequested;
+    }
 
     @Command(
             name = "init",
             description = "Create and load the tables of a workload.",
             subcommands = {InitFreightCommand.class, CommandLine.HelpCommand.class})
-    static final class Init {}
+    static final class Init {
+        @Mixin
+        HelpOption help = new HelpOption();
+    }
 
     @Command(
             name = "run",
@@ -53,7 +62,10 @@ public final class WorkloadCommand {
                 RunMicroCommand.class,
                 CommandLine.HelpCommand.class
             })
-    static final class Run {}
+    static final class Run {
+        @Mixin
+        HelpOption help = new HelpOption();
+    }
 
     public static void main(String[] arguments) {
         FutexHashTable.enlargeTable();

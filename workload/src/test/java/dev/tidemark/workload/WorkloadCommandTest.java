@@ -56,6 +56,12 @@ class WorkloadCommandTest {
     }
 
     @Test
+    void commandGroupsAcceptHelp() {
+        assertThat(WorkloadCommand.executeCommand("init", "--help")).isZero();
+        assertThat(WorkloadCommand.executeCommand("run", "--help")).isZero();
+    }
+
+    @Test
     void burstRaisesTheIngestRateAndVerifies() throws Exception {
         assertThat(initFreight()).isZero();
         FreightReport report = runFreight("--sweeps=0", "--ingest-rate=200", "--burst-rate=8000", "--burst-duration=1");

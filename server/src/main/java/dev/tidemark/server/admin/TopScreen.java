@@ -107,6 +107,7 @@ final class TopScreen {
     private static String formatNumber(double value) {
         NumberFormat format = NumberFormat.getCompactNumberInstance(Locale.US, NumberFormat.Style.SHORT);
         format.setMaximumFractionDigits(value < 1 ? 3 : 1);
-        return format.format(value);
+        // The suffix of billions would read as bytes.
+        return format.format(value).replace('B', 'G');
     }
 }

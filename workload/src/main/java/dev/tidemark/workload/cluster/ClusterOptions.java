@@ -13,6 +13,11 @@ import picocli.CommandLine.Option;
 
 /** The options of a temporary cluster that a command creates for itself. */
 public final class ClusterOptions {
+    // The help text cannot read the initial values of an argument group that has not been created.
+    private static final int DEFAULT_NODE_COUNT = 5;
+    private static final int DEFAULT_ZONE_COUNT = 1;
+    private static final int DEFAULT_BASE_PORT = 16_000;
+
     @Option(
             names = "--data-dir",
             required = true,
@@ -20,14 +25,16 @@ public final class ClusterOptions {
             description = "A new or empty directory for a temporary local cluster.")
     public Path dataDirectory = Path.of("");
 
-    @Option(names = "--nodes", description = "Nodes of that cluster (default: ${DEFAULT-VALUE}).")
-    public int nodeCount = 5;
+    @Option(names = "--nodes", description = "Nodes of that cluster (default: " + DEFAULT_NODE_COUNT + ").")
+    public int nodeCount = DEFAULT_NODE_COUNT;
 
-    @Option(names = "--zones", description = "Zones of that cluster (default: ${DEFAULT-VALUE}).")
-    public int zoneCount = 1;
+    @Option(names = "--zones", description = "Zones of that cluster (default: " + DEFAULT_ZONE_COUNT + ").")
+    public int zoneCount = DEFAULT_ZONE_COUNT;
 
-    @Option(names = "--base-port", description = "First of 500 loopback ports for it (default: ${DEFAULT-VALUE}).")
-    public int basePort = 16_000;
+    @Option(
+            names = "--base-port",
+            description = "First of 500 loopback ports for it (default: " + DEFAULT_BASE_PORT + ").")
+    public int basePort = DEFAULT_BASE_PORT;
 
     @Option(
             names = "--cluster-option",
@@ -35,7 +42,7 @@ public final class ClusterOptions {
             description = "A further argument of `cluster start`, such as --cluster-option=--memory-mb=8000.")
     public List<String> startArguments = new ArrayList<>();
 
-    @Option(names = "--launcher", paramLabel = "FILE", description = "The tidemark script (default: ${DEFAULT-VALUE}).")
+    @Option(names = "--launcher", paramLabel = "FILE", description = "The tidemark script (default: this one).")
     public Path launcher = ClusterCommands.DEFAULT_LAUNCHER;
 
     @Option(
