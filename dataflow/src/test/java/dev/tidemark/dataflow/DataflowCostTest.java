@@ -229,15 +229,7 @@ class DataflowCostTest {
 
     @Test
     void largeIndexedJoinStaysWithinItsMemoryLimit() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                MEMORY_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1));
+        setLimits(MEMORY_LIMIT_BYTES, 1);
         try (Dataflow dataflow =
                 startLive(createJoin(Plan.JoinKind.SEMI, createScan(INDEXED), 1, createScan(UNINDEXED), 0))) {
             database.beginTransaction();
@@ -251,15 +243,7 @@ class DataflowCostTest {
 
     @Test
     void unindexedJoinSpillsAndCatchesUpFromTheChanges() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
+        setLimits(SPILL_LIMIT_BYTES, 1 << 18);
         Plan plan = createJoin(Plan.JoinKind.INNER, createScan(UNINDEXED), 3, createScan(INDEXED), 3);
         assertThat(TestPlans.queryRows(plan, database)).hasSize(ROW_COUNT).allSatisfy((row, count) -> {
             assertThat(row.get(0)).isEqualTo(row.get(4));
@@ -282,15 +266,7 @@ class DataflowCostTest {
 
     @Test
     void topRowsPastTheMemoryLimitFailWith53200() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
+        setLimits(SPILL_LIMIT_BYTES, 1 << 18);
         Plan plan = new Plan.TopK(
                 createScan(UNINDEXED),
                 List.of(),
@@ -308,15 +284,7 @@ class DataflowCostTest {
 
     @Test
     void distinctValuesAndExtremesSpillAndCatchUp() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
+        setLimits(SPILL_LIMIT_BYTES, 1 << 18);
         AggregateCall distinctCount = new AggregateCall("count", List.of(createColumn(3)), true, null, SqlType.INT8);
         Plan plan = new Plan.Aggregate(
                 createScan(UNINDEXED),
@@ -335,15 +303,7 @@ class DataflowCostTest {
 
     @Test
     void spilledGroupsOfALiveDataflowCatchUp() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
+        setLimits(SPILL_LIMIT_BYTES, 1 << 18);
         Plan plan = new Plan.Aggregate(createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("count")));
         try (Dataflow dataflow = startLive(plan)) {
             database.beginTransaction();
@@ -424,15 +384,7 @@ class DataflowCostTest {
     @ParameterizedTest
     @CsvSource({"false, true", "true, false", "true, true"})
     void spilledOrdinalsCatchUp(boolean isSorted, boolean changesKeys) {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                SPILL_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 18));
+        setLimits(SPILL_LIMIT_BYTES, 1 << 18);
         Plan rows = new Plan.Project(createScan(UNINDEXED), List.of(createColumn(2)));
         Plan sorted = new Plan.TopK(rows, List.of(), List.of(new SortKey(0, false, false)), null, null);
         SplittableRandom random = new SplittableRandom(1);
@@ -479,15 +431,7 @@ class DataflowCostTest {
 
     @Test
     void groupsPastTheMemoryLimitSpill() {
-        database.setLimits(new DataflowLimits(
-                pool.openContext(Cancellation::new, 0),
-                FakeDatabase.EXECUTORS,
-                MEMORY_LIMIT_BYTES,
-                1000,
-                1000,
-                8,
-                1,
-                1 << 19));
+        setLimits(MEMORY_LIMIT_BYTES, 1 << 19);
         Plan plan = new Plan.Aggregate(
                 createScan(INDEXED), List.of(createColumn(1)), List.of(createCall("sum", createColumn(0))));
 
@@ -538,6 +482,18 @@ class DataflowCostTest {
         AdditiveRows.getCount(accumulator.drain().getFirst().row(), 1)
                 .forEachError((_, count) -> errorCounts.add(count));
         assertThat(errorCounts).containsExactly(100L);
+    }
+
+    private void setLimits(long maxStatementBytes, long sortRunBytes) {
+        database.setLimits(new DataflowLimits(
+                pool.openContext(Cancellation::new, 0),
+                FakeDatabase.EXECUTORS,
+                maxStatementBytes,
+                1000,
+                1000,
+                8,
+                1,
+                sortRunBytes));
     }
 
     private Dataflow startLive(Plan plan) {

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.format.AdvisoryLock;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.protocol.AdvisoryLockHolder;
@@ -14,16 +13,11 @@ import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.LockingSession;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -58,54 +52,25 @@ class AdvisoryLockSimulationTest {
 
     @Test
     void holdersExcludeEachOtherAcrossLeadersAndRevocations() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds =
-                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 150));
-        Set<Event> events = seeds.parallel()
-                .mapToObj(AdvisoryLockSimulationTest::runSimulation)
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
-        if (onlySeed == null) {
-            assertThat(events).containsExactlyInAnyOrder(Event.values());
-        }
+        LockSimulation.runSeedsAndExpectEvents(150, seed -> new Simulation(seed).run(), Event.values());
     }
 
-    private static Set<Event> runSimulation(long seed) {
-        try {
-            return new Simulation(seed).run();
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
-    }
-
-    private static final class Simulation {
-        private final SimulatedPlatform platform;
-        private final SplittableRandom random;
-        private final SimulatedCluster cluster;
-        private final SimulatedGateway gateway;
-        private final boolean hasFaults;
+    private static final class Simulation extends LockSimulation {
         private final Set<Event> events = EnumSet.noneOf(Event.class);
         private final List<Hold> holds = new ArrayList<>();
-        private int clientCount;
 
         Simulation(long seed) {
-            platform = new SimulatedPlatform(seed);
-            random = platform.getRandom();
-            cluster = SimulatedCluster.createWithRandomShards(platform, 1 << 20);
-            gateway = new SimulatedGateway(platform, cluster, RequestLimits.DEFAULT, new HashMap<>());
-            hasFaults = random.nextBoolean();
+            super(seed, _ -> 1 << 20, TimeUnit.MINUTES.toNanos(4));
         }
 
         Set<Event> run() {
             runPhase(1, () -> connect().executeDdl("CREATE TABLE writes (n bigint)"));
-            cluster.setFaultProbability(hasFaults ? 0.04 : 0);
-            runPhase(SESSION_COUNT, () -> {
+            runPhaseWithFaults(SESSION_COUNT, () -> {
                 Session session = new Session();
                 for (int round = 0; round < ROUND_COUNT; round++) {
                     session = session.runRound() ? session : new Session();
                 }
             });
-            cluster.setFaultProbability(0);
             holds.forEach(
                     hold -> assertThat(holds).as("locks that overlap %s", hold).noneMatch(hold::conflictsWith));
             runPhase(1, () -> {
@@ -120,23 +85,6 @@ class AdvisoryLockSimulationTest {
                 session.lease.retainLocks(_ -> false);
             });
             return events;
-        }
-
-        private void runPhase(int actorCount, Runnable actor) {
-            IntStream.range(0, actorCount).forEach(_ -> platform.runInBackground(actor));
-            platform.runUntilIdle(TimeUnit.MINUTES.toNanos(4));
-        }
-
-        private SimulatedClient connect() {
-            SimulatedClient client = new SimulatedClient(
-                    "client" + clientCount++,
-                    platform,
-                    cluster,
-                    gateway,
-                    new SimulatedHistory(),
-                    OperationSource.TABLES);
-            client.connect();
-            return client;
         }
 
         /** It has two coordinators, so that it can write after the one that renews its lease has stopped. */

@@ -41,15 +41,10 @@ class CommitSimulationTest {
 
     @Test
     void historiesAreSerializableAndMakeProgress() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds = onlySeed != null
-                ? LongStream.of(onlySeed)
-                : LongStream.range(0, Long.getLong("simulation.seeds", 2_000));
-        List<SequencerMetrics> metrics = seeds.parallel()
-                .mapToObj(seed -> runSimulation(seed).getMetrics())
-                .toList();
+        List<SequencerMetrics> metrics =
+                SimulationSeeds.runSeeds(2_000, seed -> runSimulation(seed).getMetrics());
 
-        if (onlySeed == null) {
+        if (!SimulationSeeds.isReplay()) {
             List<Function<SequencerMetrics, Counter>> paths = List.of(
                     SequencerMetrics::folds,
                     SequencerMetrics::mismatches,
@@ -72,7 +67,7 @@ class CommitSimulationTest {
     void writesThatWorkersEvaluateAreSerializable() {
         List<SimulatedCluster> clusters = LongStream.range(0, 400)
                 .parallel()
-                .mapToObj(seed -> runSimulation(seed, 0.9))
+                .mapToObj(seed -> SimulationSeeds.runSeed(seed, _ -> simulate(new SimulatedPlatform(seed), 0.9, false)))
                 .toList();
 
         assertThat(clusters.stream()
@@ -88,10 +83,8 @@ class CommitSimulationTest {
     /** Each result must hold at the snapshot and at the commit, and each 40001 needs a result that does not hold. */
     @Test
     void interactiveTransactionsAreSerializableAndAbortOnlyForChangedResults() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        (onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 1_000)))
-                .parallel()
-                .forEach(seed -> runSimulation(seed, 0.3, true));
+        SimulationSeeds.runSeeds(
+                1_000, seed -> simulate(new SimulatedPlatform(seed), 0.3, true).getMetrics());
     }
 
     @Test
@@ -104,19 +97,7 @@ class CommitSimulationTest {
     }
 
     private static SimulatedCluster runSimulation(long seed) {
-        return runSimulation(seed, 0.1);
-    }
-
-    private static SimulatedCluster runSimulation(long seed, double shortPageProbability) {
-        return runSimulation(seed, shortPageProbability, false);
-    }
-
-    private static SimulatedCluster runSimulation(long seed, double shortPageProbability, boolean isInteractive) {
-        try {
-            return simulate(new SimulatedPlatform(seed), shortPageProbability, isInteractive);
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        return simulate(new SimulatedPlatform(seed), 0.1, false);
     }
 
     private static SimulatedCluster simulate(

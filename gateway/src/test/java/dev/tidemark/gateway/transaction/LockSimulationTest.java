@@ -3,7 +3,6 @@ package dev.tidemark.gateway.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.ReceivedResult;
-import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLocks;
@@ -22,13 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,24 +52,7 @@ class LockSimulationTest {
 
     @Test
     void locksExcludeEachOtherAndEndWithTheirTransactions() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds =
-                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 600));
-        Set<Event> events = seeds.parallel()
-                .mapToObj(LockSimulationTest::runSimulation)
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
-        if (onlySeed == null) {
-            assertThat(events).containsExactlyInAnyOrder(Event.values());
-        }
-    }
-
-    private static Set<Event> runSimulation(long seed) {
-        try {
-            return new Simulation(seed).run();
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        LockSimulation.runSeedsAndExpectEvents(600, seed -> new Simulation(seed).run(), Event.values());
     }
 
     /** A row that a transaction has received under a lock. It holds the lock at least in {@code (startTimestamp, endTimestamp]}. */
@@ -87,12 +66,7 @@ class LockSimulationTest {
         }
     }
 
-    private static final class Simulation {
-        private final SimulatedPlatform platform;
-        private final SplittableRandom random;
-        private final SimulatedCluster cluster;
-        private final SimulatedGateway gateway;
-        private final boolean hasFaults;
+    private static final class Simulation extends LockSimulation {
         private final Set<Event> events = EnumSet.noneOf(Event.class);
         private final List<Hold> holds = new ArrayList<>();
 
@@ -106,14 +80,9 @@ class LockSimulationTest {
         private final Map<Long, Long> acknowledgedVersions = new HashMap<>();
 
         private long nextJobId = INITIAL_JOB_COUNT;
-        private int clientCount;
 
         Simulation(long seed) {
-            platform = new SimulatedPlatform(seed);
-            random = platform.getRandom();
-            cluster = SimulatedCluster.createWithRandomShards(platform, random.nextBoolean() ? 1 << 20 : 8_000);
-            gateway = new SimulatedGateway(platform, cluster, RequestLimits.DEFAULT, new HashMap<>());
-            hasFaults = random.nextBoolean();
+            super(seed, random -> random.nextBoolean() ? 1 << 20 : 8_000, TIMEOUT_NANOS);
         }
 
         Set<Event> run() {
@@ -123,32 +92,13 @@ class LockSimulationTest {
                 client.executeWrite(
                         "INSERT INTO jobs SELECT n, 0 FROM generate_series(0, " + (INITIAL_JOB_COUNT - 1) + ") AS n");
             });
-            cluster.setFaultProbability(hasFaults ? 0.04 : 0);
-            runPhase(SESSION_COUNT, this::runSession);
-            cluster.setFaultProbability(0);
+            runPhaseWithFaults(SESSION_COUNT, this::runSession);
             TreeMap<Long, Long> versions = new TreeMap<>();
             LongStream.range(0, INITIAL_JOB_COUNT).forEach(id -> versions.put(id, 0L));
             commits.values().forEach(commit -> commit.accept(versions));
             checkHolds();
             runPhase(1, () -> checkAllRowsAreUnlocked(versions));
             return events;
-        }
-
-        private void runPhase(int actorCount, Runnable actor) {
-            IntStream.range(0, actorCount).forEach(_ -> platform.runInBackground(actor));
-            platform.runUntilIdle(TIMEOUT_NANOS);
-        }
-
-        private SimulatedClient connect() {
-            SimulatedClient client = new SimulatedClient(
-                    "client" + clientCount++,
-                    platform,
-                    cluster,
-                    gateway,
-                    new SimulatedHistory(),
-                    OperationSource.TABLES);
-            client.connect();
-            return client;
         }
 
         private void runSession() {

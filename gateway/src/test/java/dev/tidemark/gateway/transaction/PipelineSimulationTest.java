@@ -2,10 +2,10 @@ package dev.tidemark.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -17,17 +17,10 @@ import org.junit.jupiter.api.Test;
 class PipelineSimulationTest {
     @Test
     void pipelinesAndResubmissionsFollowTheTransactionRules() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        Set<String> errorStates = (onlySeed != null
-                        ? LongStream.of(onlySeed)
-                        : LongStream.range(0, Long.getLong("simulation.seeds", 300)))
-                .parallel()
-                .boxed()
-                .flatMap(seed -> runSimulation(seed).sessions.stream())
-                .flatMap(session -> session.getExchanges().stream())
-                .map(exchange -> String.valueOf(exchange.errorState))
+        Set<String> errorStates = SimulationSeeds.runSeeds(300, PipelineSimulationTest::listErrorStates).stream()
+                .flatMap(List::stream)
                 .collect(Collectors.toSet());
-        if (onlySeed == null) {
+        if (!SimulationSeeds.isReplay()) {
             assertThat(errorStates)
                     .as("exercised errors")
                     .containsAll(SessionModel.OUTCOME_ERRORS)
@@ -46,13 +39,16 @@ class PipelineSimulationTest {
         }
     }
 
+    private static List<String> listErrorStates(long seed) {
+        return runSimulation(seed).sessions.stream()
+                .flatMap(session -> session.getExchanges().stream())
+                .map(exchange -> String.valueOf(exchange.errorState))
+                .toList();
+    }
+
     private static PipelineSimulation runSimulation(long seed) {
         PipelineSimulation simulation = new PipelineSimulation(seed, UnaryOperator.identity());
-        try {
-            simulation.runRequests();
-            return simulation;
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        simulation.runRequests();
+        return simulation;
     }
 }

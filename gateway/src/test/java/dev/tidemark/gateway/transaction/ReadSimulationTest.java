@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,18 +26,13 @@ class ReadSimulationTest {
 
     @Test
     void speculativeAndLaggingReadsEqualReadsAtTheirTimestamp() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds =
-                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 200));
-        IntSummaryStatistics laggingReadCounts = seeds.parallel()
-                .mapToInt(seed -> {
-                    try {
-                        return simulate(new SimulatedPlatform(seed)).getLaggingReadCount();
-                    } catch (RuntimeException | AssertionError e) {
-                        throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-                    }
-                })
-                .summaryStatistics();
+        IntSummaryStatistics laggingReadCounts =
+                SimulationSeeds.runSeeds(
+                                200,
+                                seed -> simulate(new SimulatedPlatform(seed)).getLaggingReadCount())
+                        .stream()
+                        .mapToInt(Integer::intValue)
+                        .summaryStatistics();
         assertThat(laggingReadCounts.getAverage()).isGreaterThan(20);
     }
 

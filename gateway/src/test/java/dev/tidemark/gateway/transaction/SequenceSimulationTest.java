@@ -33,13 +33,9 @@ class SequenceSimulationTest {
 
     @Test
     void valuesFollowRealTimeAcrossGatewaysAndLeaders() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        LongStream seeds =
-                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(0, Long.getLong("simulation.seeds", 200));
-
-        assertThat(seeds.parallel().map(SequenceSimulationTest::runSimulation).sum())
+        assertThat(SimulationSeeds.runSeeds(200, SequenceSimulationTest::runSimulation))
                 .as("calls that reached a deposed leader")
-                .isPositive();
+                .anyMatch(count -> count > 0);
     }
 
     @Test
@@ -121,29 +117,24 @@ class SequenceSimulationTest {
     private static long runSimulation(long seed) {
         List<Answer> answers = new ArrayList<>();
         AtomicInteger deposedCallCount = new AtomicInteger();
-        try {
-            ScriptedSession.runScript(RequestLimits.DEFAULT, seed, first -> {
-                first.executeElsewhere(CREATE_TABLE);
-                List<ScriptedSession> sessions = new ArrayList<>();
-                for (int index = 0; index < GATEWAY_COUNT; index++) {
-                    SimulatedGateway gateway = createGateway(first);
-                    IntStream.range(0, SESSIONS_PER_GATEWAY)
-                            .forEach(_ -> sessions.add(new ScriptedSession(first, gateway)));
-                }
-                first.cluster.setFaultProbability(seed % 3 * 0.03);
-                runSessions(
-                        first,
-                        sessions,
-                        session ->
-                                IntStream.range(0, TRANSACTION_COUNT).forEach(_ -> runTransaction(session, answers)));
-                first.cluster.setFaultProbability(0);
-                sessions.forEach(session -> recordAnswer(session, answers, () -> commitPipeline(session, INSERT_ONE)));
-                deposedCallCount.set(first.cluster.getSequences().getDeposedCallCount());
-            });
-            checkAnswers(answers);
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        ScriptedSession.runScript(RequestLimits.DEFAULT, seed, first -> {
+            first.executeElsewhere(CREATE_TABLE);
+            List<ScriptedSession> sessions = new ArrayList<>();
+            for (int index = 0; index < GATEWAY_COUNT; index++) {
+                SimulatedGateway gateway = createGateway(first);
+                IntStream.range(0, SESSIONS_PER_GATEWAY)
+                        .forEach(_ -> sessions.add(new ScriptedSession(first, gateway)));
+            }
+            first.cluster.setFaultProbability(seed % 3 * 0.03);
+            runSessions(
+                    first,
+                    sessions,
+                    session -> IntStream.range(0, TRANSACTION_COUNT).forEach(_ -> runTransaction(session, answers)));
+            first.cluster.setFaultProbability(0);
+            sessions.forEach(session -> recordAnswer(session, answers, () -> commitPipeline(session, INSERT_ONE)));
+            deposedCallCount.set(first.cluster.getSequences().getDeposedCallCount());
+        });
+        checkAnswers(answers);
         return deposedCallCount.get();
     }
 

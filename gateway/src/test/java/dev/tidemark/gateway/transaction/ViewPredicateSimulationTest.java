@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,23 +51,9 @@ class ViewPredicateSimulationTest {
 
     @Test
     void viewsEqualTheirDefinitionsUnderRandomPredicates() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        long cacheHitCount = (onlySeed != null
-                        ? LongStream.of(onlySeed)
-                        : LongStream.range(0, Long.getLong("simulation.seeds", 32)))
-                .parallel()
-                .map(ViewPredicateSimulationTest::runScenario)
-                .sum();
-
-        assertThat(cacheHitCount).as("reads that the cache answered").isPositive();
-    }
-
-    private static long runScenario(long seed) {
-        try {
-            return new Scenario(seed).runRounds();
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        assertThat(SimulationSeeds.runSeeds(32, seed -> new Scenario(seed).runRounds()))
+                .as("reads that the cache answered")
+                .anyMatch(count -> count > 0);
     }
 
     private static final class Scenario {

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,15 +34,9 @@ class ViewSimulationTest {
 
     @Test
     void viewsAreExactInReadsAndGuards() {
-        Long onlySeed = Long.getLong("simulation.seed");
-        List<SimulatedCluster> clusters = (onlySeed != null
-                        ? LongStream.of(onlySeed)
-                        : LongStream.range(0, Long.getLong("simulation.seeds", 60)))
-                .parallel()
-                .mapToObj(ViewSimulationTest::runSimulation)
-                .toList();
+        List<SimulatedCluster> clusters = SimulationSeeds.runSeeds(60, ViewSimulationTest::runSimulation);
 
-        if (onlySeed == null) {
+        if (!SimulationSeeds.isReplay()) {
             Map<String, ToLongFunction<SimulatedCluster>> paths = Map.of(
                     "reads of hidden tables", cluster -> cluster.getStore().getHiddenTableReadCount(),
                     "extensions of a window of changes",
@@ -66,11 +59,7 @@ class ViewSimulationTest {
     }
 
     private static SimulatedCluster runSimulation(long seed) {
-        try {
-            return simulate(new SimulatedPlatform(seed));
-        } catch (RuntimeException | AssertionError e) {
-            throw new AssertionError("failed with -Dsimulation.seed=" + seed, e);
-        }
+        return simulate(new SimulatedPlatform(seed));
     }
 
     private static SimulatedCluster simulate(SimulatedPlatform platform) {
