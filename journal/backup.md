@@ -46,3 +46,18 @@ The wrong guess was that 0.4.0 backed up 580,000 rows/s because of its one threa
   What limits it on 32 cores was not profiled. One thread takes all pages, each partition has one page in flight, and one thread reads the file again to verify it.
 - **A restore is bound by the workers** on four cores: 14 microseconds of the nodes' CPU for each row, and 5 of the client's. Five times the old rate would leave 7 in all. In a node's profile, sorting stages for
   tables, indexes and aggregates was 27%, the JIT compiler 20% and merges 9%. Each of three replicas does that work, so the next step is to build a partition's runs once and copy them.
+
+## Rules and constants at b39bb77a
+
+`restore` needs a cluster that has never had a table; its numbers of nodes and partitions do not matter. It checks the
+whole file, loads the rows into hidden tables, reads every row back and compares the count and a 128-bit digest
+of each table with the backup's. Only then, and at least 60 s after its start, do the tables get their names. `--no-wait` skips that wait, at the price
+of refusing timed request ids for the rest of it. Until then a look-up of a request id gets 57P03, and
+creating a table or view fails the restore. After a restore that failed while loading, start with a new cluster.
+
+- Users and settings that the new cluster has defined in SQL stay; all others are the backup's, passwords included. `tidemark` gets the lower of its two roles,
+  and has the new cluster's initial password only if neither cluster has ended it. Releases up to 0.2.0 stored theirs at the first statement on users,
+  so after such a backup `tidemark` has the source's password.
+- If no administrator could log in afterwards, the restore is refused and changes nothing. Create one on the new cluster, and repeat it.
+- New permanent request ids are refused until you accept them.
+- Keep clients away until the restore has started, because an empty cluster reports every id as `not_committed`. The backup's outcome replaces that answer, and the restore names each such id.

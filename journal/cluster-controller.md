@@ -48,3 +48,13 @@ never found the same cluster. `MembershipTest` has the sequence.
 51 nodes (48 workers with gateways, 96 partitions) on one busy 32-core machine served after 21 s. When idle, the leader
 used 0.41 cores, of which the controller took 0.03; a log follower used 0.14 and a worker 0.12. The leader's cost grows
 linearly with the nodes, from their heartbeats and catalog polls, and no other node's cost depends on the node count.
+
+## Rules and constants at b39bb77a
+
+Whenever the number of workers is a multiple of `replication-factor` and the zones allow it, partitions move until the workers form groups that
+host the same ones, so that a look-up by index needs one request per group.
+
+A partition loses a replica only when `replication-factor` others serve and have a checkpoint that the log continues. After a
+change of leader that can take 15 s. `drain` works on a node that is down, and is refused if it
+would leave no gateway, fewer than 3 log replicas or fewer workers than `replication-factor`. So to replace a node, add
+the new one first; a drained log replica keeps voting until three others do. If the other workers of its zone are down, a live worker keeps the zone's last copies until they return or are drained; `drain` prints what it waits for. The log leader does the work, and continues if you interrupt the command.

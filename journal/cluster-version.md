@@ -86,3 +86,10 @@ With the new component written before the raise, the check fails where a node go
 
 At first it ran beside all other stages of CI. At a load average of 180 on 32 cores the checker then reported two starved sweeps, both joined with a `max()` view, which is the open bug K58.
 No limit of the checker was changed. The check now follows that of the archive, so that only one history runs at a time.
+
+## Rules and constants at b39bb77a
+
+An upgrade or a restore from 0.3.0 or earlier builds the storage of all views anew. A view keeps its stored plan, unless it uses a feature
+that a later release has fixed, or reads a view whose plan changes. It is then planned again from its text, with the names, the time zone and the settings
+that its old plan shows. If that plan leaves them in doubt, reads of the view fail with 0A000 until you create it again. That includes a view of 0.2.0 that
+sorts, without LIMIT, by a column that its select list does not name.

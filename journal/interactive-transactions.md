@@ -121,3 +121,41 @@ A query that may read many rows streams instead, and keeps only its read set. If
 
 DDL in a transaction is an edit in its `TransactionCatalog`, and becomes a `Write` step whose planner applies the edits to the latest catalog. Its only early effect is to reserve
 ids and empty, unnamed *draft tables*. `UncommittedSchema` hides added columns from the workers' reads. The commit carries the new catalog, and the sequencer does not fold it.
+
+### When results are sent
+
+| Client sends | Results | Conflicts |
+|---|---|---|
+| BEGIN, any reads and writes with any number of Syncs, COMMIT | At once, from the transaction's snapshot and its own writes, views included | COMMIT validates the results |
+| Any statements up to Sync, or in one simple Query | After the commit. If one fails, the client gets the results of those before it, which are rolled back, and then the error. After a timeout or refusal, it may get the error in their place | The server resolves them, like those of a single statement. Only one that cannot catch up gives 40001 |
+| Flush, `COPY FROM`, `AS OF`, a query with `SKIP LOCKED`, a system function, a simple Query or resuming a portal, before Sync | The statements so far are answered as inside BEGIN | Sync is their COMMIT |
+
+- Each statement sees the earlier ones, and all commit at one timestamp or none does. Nothing is visible to others before that.
+- Statements that arrive in the same pipeline as COMMIT are evaluated at the commit timestamp, so they add no conflict. Inside BEGIN, the snapshot
+  still answers queries before the pipeline's first write, and everything up to a locking clause, a SET, a ROLLBACK TO, or a SAVEPOINT after a scan or after 100 statements.
+  With a savepoint or `AND CHAIN`, so it does if a statement fails there; one that fails only at the commit timestamp gives 40001.
+- Savepoints, COPY, large statements, `READ ONLY` and `AND CHAIN` work inside BEGIN.
+- Once a transaction has written more than 500,000 rows or 64 MiB, in either mode, a duplicate key of a small INSERT is reported by COMMIT
+  instead of that INSERT. Reading or undoing such writes is limited too.
+- `now()` and `TRUNCATE` differ from PostgreSQL's.
+- A transaction that has entered atomic mode stays in it until it ends, whatever it sets.
+
+### What COMMIT validates
+
+- **Send sweeps outside BEGIN.** Their row count changes with almost every concurrent write. With autocommit it is sent after the commit.
+- Statements undone by ROLLBACK TO SAVEPOINT are validated too. Timeouts, resource errors, `AS OF`, the rows that `SKIP LOCKED` skipped and reads of system views are not; `to_regclass` and casts to `regclass` are.
+- The leader checks writes, look-ups by key or index, counts and sums, and queries that last examined at most 1,024 rows by itself,
+  so a hot row costs no retry. A change to what any other query read costs a round trip, and under contention a
+  reservation. If that query aggregates, limits or joins without an index, it is also evaluated once more.
+
+In these cases 40001 follows from a change to the rows that were read, even if the result would hold:
+
+- A query that aggregates, limits or joins without an index, and whose rows the client did not fetch to the end.
+- A change to a sort key that the query does not select, in a result of more than 64 KiB.
+- A large INSERT that returned identity values, if the rows that it inserts have changed.
+- Queries after the first 16,000 or so of a transaction, or after 64 MiB of distinct plans. Past 32 MiB of keys and filters, their whole tables count as read. Both limits are lower while other open transactions hold their whole share of the memory, or the gateway is overloaded.
+- Everything before the rollback of a write that was too large to keep in memory. The whole range of its keys then counts as read.
+
+DDL that changes the plan of one of its statements also fails a transaction that writes. Any DDL does so after 64 MiB of query texts and parse trees, or if there was no memory to keep one. Queries keep the columns of their snapshot until the
+transaction writes or names a later column; from then on it sees the latest ones, and cannot commit a write if an earlier result showed others. A statement gets 40001 at once if a name has
+changed its meaning since the snapshot, as that of a relation that was created or swapped.

@@ -86,3 +86,23 @@ need additional disk space: about the size that its data had then, and at most t
 No such checkpoint fits a log that is an old copy, was cut at a corrupt entry or lagged by more than the history retention, or a partition that the worker received later. The lost entries may then
 span at most `history-retention-seconds`, 60 s of outcome expiry, and 64 dropped tables, counting those of views and unique indexes. Otherwise the worker keeps its files as
 `partition-N.diverged-*`; unless the log or another replica can supply the partition, restore a backup into a new cluster.
+
+### Cluster ids, the override and states
+
+Every call between nodes carries a hash of the caller's cluster id, and a node with another id refuses it. So if a second log is founded
+after all, such as by an empty sole founder without `seeds`, neither side reads from or commits to the other. A node exits when the other log has
+a leader and no replica of its own answers.
+
+`tidemark cluster force-rejoin` makes a waiting replica take its restriction from the replicas that answer; see
+Operations. Entries that only the absent ones hold are lost. The override does not lower the quorum: if a
+majority of the machines is gone, start empty replicas at their addresses and override each replica. It makes a removed replica a member again if the others lack
+its vote or its entries. It adds 2^20 to the term, by which
+other nodes recognize it: a gateway starts afresh before it calls the new leader, and a cursor inside the lost entries gets `Diverged`.
+
+| Status | Meaning |
+|---|---|
+| `WAITING` | The gate needs the nodes in `waitingFor`, for the reason in `waitReason`. |
+| `CATCHING_UP` | The replica has a restriction that its log has not reached. |
+| `FOLLOWER`, `LEADER` | A full member. |
+| `STANDBY` | Not a member; `changeReplicas` can add it. |
+| `REFUSED` | The directory belongs to another cluster. |

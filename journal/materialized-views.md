@@ -172,3 +172,18 @@ A table whose inputs have not changed for half a second is *idle*. Its gateway c
 Reads evaluate the definition while a row exceeds the 4 MiB that a hidden table can hold. They also do while maintenance is
 *suspended*, with a warning in the log, because one of its transactions exceeded the memory of a statement, overflowed the stack, met an internal error, or wrote more than both 4 GiB and 64
 times what it read. A suspended table is rebuilt after 10 minutes.
+
+### Subscriptions
+
+The rows at the starting timestamp come first, unless `snapshot` is false. With `progress`, a progress row follows each batch of
+changes, and one comes every second while there are none. The subscription ends after `UP TO`, or when it is cancelled, when its
+query fails, or when DDL changes what it reads: a dropped relation (42P01) or column (42703), a replaced view, a column's type or
+`NOT NULL`, the columns behind a whole-row reference such as `to_jsonb(t)`, or the meaning of its text, as when another table or column takes over a name (40001). A query that uses `now()` or random values would change without a write, and is refused with 0A000.
+Without `UP TO`, a query that reads no table ends after its starting rows.
+
+To resume on any gateway, keep the last progress timestamp, discard the rows after it, and send
+`SUBSCRIBE name WITH (snapshot false, progress) AS OF that_timestamp`. It must be within the
+history retention or held by a slot, or the statement fails with 72000. So it does if a table's columns have changed since, and the query has a whole-row
+reference, a natural join, column aliases, a `*` in a subquery, or an unqualified name that both a subquery and its outer query have; and if the query names a view or column
+that was added since, or whose type has changed. A `*` in the result gives the current columns, and prevents a resumption only if one was dropped, or after DISTINCT. A query that can fail for a row, as one with a division or a
+cast can, is first evaluated at that timestamp.

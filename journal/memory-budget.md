@@ -150,3 +150,15 @@ already hold half of the pool or are more than 3,000 per GiB of heap. While 64 o
 The rows of open transactions together keep a quarter of what the sessions leave of the pool, or an eighth beside one transaction that needs more. Past that, a large
 write inside `BEGIN` gets 53000. So it does once the texts and parameters of their writes, including those that failed, take five eighths of the pool. A client that stops reading, fetching from a cursor, or sending a request or COPY data only suspends its own statement.
 After 3 s, its session ends with 53000 if another statement waits for what it holds: a stream, a large result, memory past that quarter, or memory without which that statement cannot run. If its pipeline has committed a transaction, the code is 40003.
+
+### Shares of the heap
+
+Give a node with all roles a heap of at least 1 GiB. The node divides it into shares, and leaves the rest to the garbage collector.
+On a node with fewer roles each share grows by up to 35%.
+
+| Share | Of the heap | Holds | When it is full |
+|---|---|---|---|
+| Statements | 44% | Sessions, plans, statements, open transactions and unread results; large computed values, also those of a worker | Large work waits, spills or is refused |
+| Worker | 19% | Memtables, apply and read responses | Memtables are flushed, and apply and reads wait |
+| Log | 12.5% | Entries on their way to the disk and to followers | The replica refuses further entries |
+| Sequencer | 6.25%, at most 128 MiB, or 1 GiB on a node with only the log role | The tail | The oldest changes leave it |

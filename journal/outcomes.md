@@ -101,3 +101,29 @@ records in the log; ids are then read for the next 10 s.
 The gateway adds a 64-bit digest of each write, which the sequencer copies into the row. The horizon is in the log, and the sequencer
 refuses a commit or fence whose timed id is behind it, however long the request was delayed. The leader advances it, and the
 history's `since`, in serving time.
+
+### What an id names
+
+| Assigned | Names |
+|---|---|
+| Inside BEGIN | That block, and the blocks that `AND CHAIN` starts. If the assignment fails, or `ROLLBACK TO SAVEPOINT` undoes it, the block keeps its earlier id; without one, its writes get 25P01 until it is set again or reset. So set it before any savepoint, and with pgJDBC's `autosave` in a call of its own |
+| Outside BEGIN | Every write transaction up to the next Sync, an error, or a ROLLBACK before its first commit; and a block that is open at that Sync, unless `COMMIT; BEGIN` has just started it |
+| With `SET` or `set_config(..., false)` | The same, but it waits for its first write, so it can be sent alone, as before a COPY. A local id that is sent alone gets 25P01. A block that has assigned the id and then run a query ends it |
+
+- The second and later transactions of a request are `id/2`, `id/3` and so on. They can be looked up, but assigning an id that ends like that gets 22023.
+- Between a transaction's first write and its end, setting or resetting the id gets 25001.
+- An attempt that failed or rolled back does not use up its id.
+
+### Resubmissions
+
+- Only writes are compared, without their surrounding comments, so the framing into pipelines may differ. A query runs again on the committed state unless its rows were stored,
+  so a transaction that computes its parameters from what it reads may get TM002.
+- Repeat the writes that the request rolled back too. They return their first row count or error; with RETURNING rows they get TM001, or TM004 in an earlier block.
+- The rest of a pipeline runs before TM001 is sent, and an error there replaces it. If the rest needs a response first, it ends with TM004.
+- If two submissions of one block overlap, the second COMMIT may get TM001 or 40001. One more resubmission returns the stored results.
+
+### Look-ups of a session
+
+A client that set no id can pass its `tidemark.session_id` to `tidemark.session_outcomes(id)`. That lists the transactions that committed without an id since `retained_since`,
+with an increasing `sequence`. The only row says `unknown` if there is none and the session is older, or if the session is PgBouncer's. The list of your own session is final for every write that has
+ended with 40003. Asking about another session ends it with 55000 at its next write without an id; after 50,000 later such look-ups, that applies to all sessions that started before it.

@@ -30,3 +30,14 @@ Measured with one pgbench client, prepared statements, three nodes on one 32-cor
 
 A SET between writes ends the round, so a pipeline that sets a new request id before every UPDATE pays one round for each.
 One id for the pipeline names all of its transactions and avoids that.
+
+## Rules and constants at b39bb77a
+
+- Writes that have already arrived share one replication round. A query, a SET, a Flush or 1,000 queued statements end the round.
+- The queries of one transaction share a snapshot and see its blind writes. If it also writes, the commit fails with
+  40001 unless their results still hold. A query after an R sees that R.
+- BEGIN ... COMMIT holds queries, blind writes, `TRUNCATE` and DDL. If another transaction takes a key first, COMMIT fails with 23505 or 40001.
+- COMMIT and ROLLBACK in a pipeline without BEGIN end the implicit transaction, with warning 25P01.
+- DDL outside BEGIN acts like an R: it commits with the blind writes before it, or rolls them back. If it reads writes that are too large for memory,
+  it needs their temporary file, and gets 53000 if the gateway could not write that.
+- A syntax error anywhere in a simple Query fails it before any of its statements runs.

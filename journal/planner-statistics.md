@@ -53,3 +53,11 @@ The times and the remaining misses are in [the manual](../docs/workload.md#state
 
 **Not done.** Unique partial indexes and indexes on expressions: `Index.keys` holds expressions for the latter. Rows are still stored whole. Views are maintained
 with plans from the catalog alone.
+
+## Rules and constants at b39bb77a
+
+Where a statement can use several indexes or join orders, each execution chooses by the data and its parameters. The gateway
+asks one partition how many rows each alternative has, and keeps the answer for a second, or five for the typical size of a key.
+No command is needed; `ANALYZE` only discards that gateway's answers. A statement that lists primary or unique keys, or has a single
+index to use, asks nothing about its paths. The choice changes no result, not even which of several tied rows a `LIMIT` keeps.
+Materialized views, subscriptions and `CREATE TABLE AS` are planned from keys and indexes alone.

@@ -49,3 +49,9 @@ One run on three nodes and four shared cores, with 0.3 cores of steal: `freight`
 | `backup export` at the timestamp of a `backup create` under load | 7.7 s; the digests of all tables were equal |
 
 The effect on the p99 of commits and the archive at the peak day's rates were not measured. One thread compresses and uploads each segment in turn, which may limit the latter.
+
+## Rules and constants at b39bb77a
+
+`cluster status` warns and gives the cause. Each log replica keeps the entries that the archive lacks until they take half of the space above its watermark, and for at least 30 s.
+If you repair the archive by then, it catches up. Otherwise the log discards them, and the archive gets a **gap**: the times from there to the next base backup, which starts by itself, cannot be restored.
+So does an archive that is emptied or replaced; single deleted objects are noticed within an hour. `status` and `backup list` report a gap until it is past the retention. With an archive, every log replica has these metrics:

@@ -68,3 +68,7 @@ the calls per loop cost about the CPU time that the saved wake-ups return.
 
 In three network namespaces with a round trip of 2 ms, on four busy cores, a gateway without a worker served 1,800 Zipf reads/s beside 300 UPDATEs/s. The median fell from 8.8, 7.7 and 9.5 ms to 4.5, 3.8 and 3.6 ms,
 and the 90th percentile from 148, 14 and 25 ms to 102, 7.4 and 6.2. The client was in the gateway's zone. The p99 of both was 300 to 400 ms, probably because each 6 s run included its logins. Nothing ran on separate machines.
+
+## Rules and constants at b39bb77a
+
+The gateway prefers the followers that answer first, and asks the others if one is late. If none confirms, the leader asks them itself, which takes a second round trip.

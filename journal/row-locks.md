@@ -90,3 +90,21 @@ Committed locks are control records, from which every log replica keeps a `LockH
 A statement that is evaluated at its commit takes no lock, and is folded as usual while its tables have none. Otherwise `RequiredLocks` lists its rows, which must be unlocked at the commit.
 
 Advisory locks wait in the same table, but their holders are in the `ClusterState`. `AdvisoryLockManager` revokes a session's locks only by the record that fences it, and refuses its later commits.
+
+### What a clause covers
+
+- **A write without a locking clause does not wait.** If it changes a locked row, the holder's COMMIT fails with 40001. `FOR KEY SHARE` permits updates that leave its result as it is.
+- **A locking read returns current rows.** If one has changed since the snapshot, the snapshot moves forward. That gives 40001, which no savepoint undoes, if an
+  earlier result does not hold there. It also gives 40001 while a cursor with more than 2,048 rows is open.
+- **COMMIT validates the query**, without the rows that it skipped. A new job that sorts before the claimed one thus gives 40001, so order a queue by arrival.
+- **A lock is a lease on the log leader.** It ends with its transaction or session, or 3 s after its gateway stops. A change of leader loses it, and another
+  transaction can then receive the same row. At most one of the two commits; the other gets 40001. Make a job safe to repeat if it has effects outside the database.
+- Outside BEGIN, a clause waits, skips or fails in the same way, and its locks end with the statement or pipeline. This claim needs no open transaction, and is faster:
+  `UPDATE jobs SET owner = $1 WHERE id = (SELECT id FROM jobs WHERE owner IS NULL ORDER BY id LIMIT 1) RETURNING id`.
+  Use one form for a queue: with a locking clause, this one waits for the first row, which workers of the other form keep locked.
+- A clause locks all rows of its own query, also those of its OFFSET, those that a cursor has not fetched, and those that an enclosing query discards. It does not apply to WITH queries or to subqueries in expressions.
+- Locks stay after ROLLBACK TO SAVEPOINT, except those of a statement that failed while it took them.
+- A transaction can lock 250,000 rows (54000), and all together 500,000 (53000). No lock covers a table.
+
+A clause gets 0A000 if its rows cannot be traced to rows of tables, as after most aggregates, `DISTINCT`, set operations or the stored rows of a materialized view. So does one with
+`AS OF`, `SUBSCRIBE`, `CREATE TABLE AS` or `CREATE VIEW`; one in a correlated subquery whose rows are aggregated or tested by `NOT EXISTS`; and `SKIP LOCKED` outside the subquery that has the LIMIT.
