@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class BulkQueue {
     private final BulkRateLimit limit =
-            new BulkRateLimit(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+            new BulkRateLimit(Runtime.getRuntime().availableProcessors(), System.nanoTime(), System::currentTimeMillis);
 
     /** Its one permit belongs to the first waiter. */
     private final CapacityPool head;

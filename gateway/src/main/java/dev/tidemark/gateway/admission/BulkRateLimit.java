@@ -1,11 +1,14 @@
 package dev.tidemark.gateway.admission;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
- * Limits the bytes per second of a gateway's bulk writes while its point statements are slow. Whatever the bottleneck is, the queue
- * then forms in front of the bulk writes, and not in front of every statement. See journal/overload.md. Thread-safe.
+ * Limits the bytes per second of a gateway's bulk writes while they slow its point statements down. Whatever the bottleneck is, the
+ * queue then forms in front of the bulk writes, and not in front of every statement. {@link LatencyBaseline} tells whether they are
+ * the cause. See journal/overload.md. Thread-safe.
  */
 public final class BulkRateLimit {
     /** A write or pipeline with this much text, parameters or COPY data is bulk. */
@@ -33,6 +36,7 @@ public final class BulkRateLimit {
     private static final double MAX_SLOW_FRACTION = 0.1;
     private static final double DECREASE_FACTOR = 0.85;
     private static final double INCREASE_FACTOR = 1.04;
+    private static final double BACKLOG_RATE_FACTOR = 1.25;
 
     /** The limit ends once it is this multiple of the demand. */
     private static final double MAX_UNUSED_FACTOR = 4;
@@ -43,6 +47,9 @@ public final class BulkRateLimit {
     private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
     private final double minBytesPerNano;
+    private final LongSupplier wallClockMillis;
+    private final LatencyBaseline baseline = new LatencyBaseline();
+    private final DoubleAdder logNanosSum = new DoubleAdder();
     private final LongAdder sampleCount = new LongAdder();
     private final LongAdder slowCount = new LongAdder();
 
@@ -58,7 +65,8 @@ public final class BulkRateLimit {
     private boolean hasDelayedWrite;
     private long nextStartNanos;
 
-    BulkRateLimit(int processorCount, long nowNanos) {
+    BulkRateLimit(int processorCount, long nowNanos, LongSupplier wallClockMillis) {
+        this.wallClockMillis = wallClockMillis;
         minBytesPerNano = (double) processorCount * MIN_BYTES_PER_SECOND_PER_PROCESSOR / TimeUnit.SECONDS.toNanos(1);
         periodStartNanos = nowNanos;
         nextStartNanos = nowNanos;
@@ -76,6 +84,7 @@ public final class BulkRateLimit {
         // Without bulk writes no period ends, and nothing needs the samples.
         if (endNanos - periodStartNanos <= 2 * MAX_PERIOD_NANOS) {
             sampleCount.increment();
+            logNanosSum.add(Math.log1p((double) (endNanos - startNanos)));
             if (endNanos - startNanos > thresholdNanos) {
                 slowCount.increment();
             }
@@ -86,7 +95,7 @@ public final class BulkRateLimit {
     synchronized long tryAdmit(long byteCount, long nowNanos) {
         long periodNanos = nowNanos - periodStartNanos;
         if (periodNanos >= (sampleCount.sum() >= MIN_SAMPLE_COUNT ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
-            adjustRate(periodNanos);
+            finishPeriod(periodNanos);
             adjustThreshold();
             periodStartNanos = nowNanos;
         }
@@ -98,7 +107,7 @@ public final class BulkRateLimit {
         periodBytes += byteCount;
         nextStartNanos = nowNanos
                 - Math.min(-delayNanos, MAX_CREDIT_NANOS)
-                + Math.min((long) (byteCount / bytesPerNano), MAX_DELAY_NANOS);
+                + Math.min((long) (byteCount / getCurrentBytesPerNano()), MAX_DELAY_NANOS);
         return 0;
     }
 
@@ -106,24 +115,49 @@ public final class BulkRateLimit {
     synchronized double getBytesPerSecond(long nowNanos) {
         return bytesPerNano == UNLIMITED || nowNanos - periodStartNanos > 2 * MAX_PERIOD_NANOS
                 ? 0
-                : bytesPerNano * TimeUnit.SECONDS.toNanos(1);
+                : getCurrentBytesPerNano() * TimeUnit.SECONDS.toNanos(1);
     }
 
-    private void adjustRate(long periodNanos) {
-        averageBytesPerNano += ((double) periodBytes / periodNanos - averageBytesPerNano) / 2;
+    private double getCurrentBytesPerNano() {
+        return baseline.isProbing() ? minBytesPerNano : bytesPerNano;
+    }
+
+    private void finishPeriod(long periodNanos) {
         long statementCount = sampleCount.sumThenReset();
-        long slowStatementCount = slowCount.sumThenReset();
+        boolean isSlow = slowCount.sumThenReset() > MAX_SLOW_FRACTION * statementCount;
+        double logNanos = logNanosSum.sumThenReset() / statementCount;
+        boolean wasProbing = baseline.isProbing();
+        if (!wasProbing) {
+            averageBytesPerNano += ((double) periodBytes / periodNanos - averageBytesPerNano) / 2;
+        }
         if (statementCount == 0 || periodNanos > 2 * MAX_PERIOD_NANOS) {
+            baseline.reset();
             bytesPerNano = UNLIMITED;
-        } else if (slowStatementCount > MAX_SLOW_FRACTION * statementCount) {
-            bytesPerNano = Math.max(minBytesPerNano, DECREASE_FACTOR * Math.min(bytesPerNano, averageBytesPerNano));
-        } else if (hasDelayedWrite || bytesPerNano < MAX_UNUSED_FACTOR * averageBytesPerNano) {
-            bytesPerNano *= INCREASE_FACTOR;
         } else {
-            bytesPerNano = UNLIMITED;
+            baseline.recordPeriod(logNanos, isSlow, wallClockMillis.getAsLong());
+            bytesPerNano = wasProbing ? bytesPerNano : computeNextRate(isSlow);
         }
         periodBytes = 0;
         hasDelayedWrite = false;
+    }
+
+    private double computeNextRate(boolean isSlow) {
+        if (baseline.isProbing()) {
+            // The rate after the probe, at which its backlog drains.
+            return Math.max(minBytesPerNano, Math.min(bytesPerNano, BACKLOG_RATE_FACTOR * averageBytesPerNano));
+        }
+        double factor = isSlow ? DECREASE_FACTOR : INCREASE_FACTOR;
+        if (isSlow && baseline.isMeasured()) {
+            factor = baseline.computeRateFactor();
+        }
+        if (factor < 1) {
+            // A limit far above the demand would take long to have an effect.
+            double maxRate = (baseline.isMeasured() ? BACKLOG_RATE_FACTOR : 1) * averageBytesPerNano;
+            return Math.max(minBytesPerNano, factor * Math.min(bytesPerNano, maxRate));
+        }
+        return hasDelayedWrite || bytesPerNano < MAX_UNUSED_FACTOR * averageBytesPerNano
+                ? factor * bytesPerNano
+                : UNLIMITED;
     }
 
     private void adjustThreshold() {
