@@ -75,8 +75,7 @@ public final class ClientSession implements AutoCloseable {
         for (int attempt = 1; connection == null; attempt++) {
             hostIndex = hostTimeouts.avoidSilentHosts(hostIndex);
             try {
-                connection = openConnection(
-                        CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
+                connection = openConnection(hostIndex);
             } catch (SQLException e) {
                 hostTimeouts.recordError(hostIndex++, e);
                 if (attempt >= url.jdbcUrls().size()) {
@@ -90,10 +89,14 @@ public final class ClientSession implements AutoCloseable {
     /** Connects to one host, and waits up to {@code loginTimeout} for each of its responses. */
     public void connectToNextHost(Duration loginTimeout) throws SQLException {
         close();
-        connection = openConnection(loginTimeout.toSeconds(), loginTimeout.toSeconds());
+        connection = openConnection(hostIndex, loginTimeout.toSeconds(), loginTimeout.toSeconds());
     }
 
-    private Connection openConnection(long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
+    private Connection openConnection(int index) throws SQLException {
+        return openConnection(index, CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
+    }
+
+    private Connection openConnection(int index, long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
         Properties properties = new Properties();
         if (Thread.currentThread().isVirtual()) {
             // With this, the driver logs in on a thread of its own. TLS and SCRAM would occupy a ClientLoop for
@@ -110,7 +113,7 @@ public final class ClientSession implements AutoCloseable {
         properties.setProperty("connectTimeout", String.valueOf(connectTimeoutSeconds));
         properties.setProperty("socketTimeout", String.valueOf(loginTimeoutSeconds));
         Connection opened = DriverManager.getConnection(
-                url.jdbcUrls().get(hostIndex % url.jdbcUrls().size()), properties);
+                url.jdbcUrls().get(index % url.jdbcUrls().size()), properties);
         try (Statement statement = opened.createStatement()) {
             for (String setupStatement : setupStatements) {
                 statement.execute(setupStatement);
@@ -237,10 +240,27 @@ public final class ClientSession implements AutoCloseable {
 
     /** Undoes earlier failovers, which would otherwise concentrate the sessions on the hosts that have not failed. */
     public void returnToInitialHost() {
-        if ((hostIndex - initialHostIndex) % url.jdbcUrls().size() != 0) {
+        if (isOnOtherHost()) {
             close();
             hostIndex = initialHostIndex;
         }
+    }
+
+    /** As {@link #returnToInitialHost}, but few sessions at a time, and the connection stays unless that host accepts a new one. */
+    public void tryReturnToInitialHost() {
+        if (isOnOtherHost() && hostTimeouts.tryClaimReturn(initialHostIndex)) {
+            try {
+                Connection opened = openConnection(initialHostIndex);
+                returnToInitialHost();
+                connection = opened;
+            } catch (SQLException e) {
+                hostTimeouts.recordError(initialHostIndex, e);
+            }
+        }
+    }
+
+    private boolean isOnOtherHost() {
+        return (hostIndex - initialHostIndex) % url.jdbcUrls().size() != 0;
     }
 
     /** Discards the connection; the next statement connects to another host, so that no single host gets all sessions. */

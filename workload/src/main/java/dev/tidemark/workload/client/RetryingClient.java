@@ -77,6 +77,11 @@ public final class RetryingClient implements AutoCloseable {
         session.connectToAnyHost();
     }
 
+    /** See {@link ClientSession#tryReturnToInitialHost}. It can take a connect timeout, so no request should wait for it. */
+    public void tryReturnToInitialHost() {
+        session.tryReturnToInitialHost();
+    }
+
     /** Streams the rows of a query to an idempotent consumer; a retry starts again at the first row. */
     public void streamRows(Sql query, ClientSession.RowConsumer consumer) throws SQLException {
         callWithRetries(current -> current.streamRows(query, consumer));

@@ -98,8 +98,12 @@ final class FreightSessions {
             ArrivalSchedule schedule = ArrivalSchedule.createPoisson(System.nanoTime(), ratePerSecond);
             for (RetryingClient client : group.clients) {
                 RandomGenerator random = seeds.split();
-                load.startSession(
-                        threads, client, schedule, level.isProbe() ? () -> PROBE : group.sources.apply(random), random);
+                RequestSource source = level.isProbe() ? () -> PROBE : group.sources.apply(random);
+                RequestSource returningSource = () -> {
+                    client.tryReturnToInitialHost();
+                    return source.createRequest();
+                };
+                load.startSession(threads, client, schedule, returningSource, random);
             }
         }
     }
