@@ -94,6 +94,14 @@ What did not depend on steal:
 - **Generators** used about 21 cores near the full rate, against 27 to 39 with a thread per session.
 - The ordering thread was 53 to 60% busy.
 
+## Third run: questions
+
+1. Where does the time go at full size: per role, per stage of a request, and per phase? [The table](where-the-time-goes.md) needs the machines' own networks and disks.
+2. Does the full rate hold for five minutes with six loops per worker, and the burst with the new limit on bulk writes?
+3. Do corrections resume within 3 s of a zone's loss, and do the sessions return?
+
+The layout is that of the second run. Twelve gateways and 14 generators are added only near the end of the load.
+
 ## The next run
 
 1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB. Only 6 gateways and one generator are needed during the load, which takes 6.5 minutes.

@@ -93,10 +93,12 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private Connection openConnection(int index) throws SQLException {
-        return openConnection(index, CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
+        return openConnection(
+                index, CONNECT_TIMEOUT_SECONDS, Math.min(socketTimeout.toSeconds(), LOGIN_TIMEOUT_SECONDS));
     }
 
-    private Connection openConnection(int index, long connectTimeoutSeconds, long loginTimeoutSeconds) throws SQLException {
+    private Connection openConnection(int index, long connectTimeoutSeconds, long loginTimeoutSeconds)
+            throws SQLException {
         Properties properties = new Properties();
         if (Thread.currentThread().isVirtual()) {
             // With this, the driver logs in on a thread of its own. TLS and SCRAM would occupy a ClientLoop for
