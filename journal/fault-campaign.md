@@ -136,7 +136,7 @@ the heap, and no test fills them together. The manual asks for 1 GiB.
 
 ### The final commit
 
-Two small fixes, renames and shared `fsync` helpers followed abd1ff8, so a reviewer who wrote none of them repeated both checks on 34d04c5,
+Two small fixes, renames and shared `fsync` helpers followed abd1ff8, so a reviewer, a model that wrote none of them, repeated both checks on 34d04c5,
 once each. The changed helpers made the power loss the more important one. The five machines were installed by following
 [the manual](../docs/installation.md), which needed no correction; they had no running systemd, so the unit's `ExecStart` line started the nodes.
 
