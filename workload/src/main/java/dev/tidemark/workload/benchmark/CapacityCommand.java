@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Option;
                 "Find the highest rate of freight corrections, with six reads each, at which both have a p99 of at most 20 ms, ingest and expiry keep up, and nothing is refused. Needs `init freight`.")
 public final class CapacityCommand implements Callable<Integer> {
     private static final double INITIAL_RATE_AT_SCALE_1 = 5_000;
+    private static final int MAX_TRIAL_WARMUP_MILLIS = 3_000;
 
     @Mixin
     UrlOption url = new UrlOption();
@@ -52,6 +54,14 @@ public final class CapacityCommand implements Callable<Integer> {
     boolean skipsSearch;
 
     @Option(
+            names = "--rates",
+            split = ",",
+            paramLabel = "RATE",
+            description =
+                    "Run a trial at each of these rates instead of searching, for a curve of latency against load. The warm-up runs at --rate.")
+    List<Double> listedRates = List.of();
+
+    @Option(
             names = "--precision",
             paramLabel = "PERCENT",
             description =
@@ -68,8 +78,8 @@ public final class CapacityCommand implements Callable<Integer> {
             names = "--warmup",
             paramLabel = "SECONDS",
             description =
-                    "Unmeasured load before the first trial; each trial has a tenth of it again (default: ${DEFAULT-VALUE}).")
-    int warmupSeconds = 40;
+                    "Unmeasured load before the first trial; each trial has a tenth of it again, and at most 3 s (default: ${DEFAULT-VALUE}).")
+    int warmupSeconds = 90;
 
     @Option(
             names = "--sessions",
@@ -99,25 +109,44 @@ public final class CapacityCommand implements Callable<Integer> {
         checkArgument(
                 firstRate > 0 && precisionPercent > 0 && durationSeconds > 0 && warmupSeconds >= 0,
                 "--scale, --rate, --precision and --duration must be positive, and --warmup must not be negative");
+        checkArgument(listedRates.stream().allMatch(rate -> rate > 0), "--rates must be positive: %s", listedRates);
+        checkArgument(listedRates.isEmpty() || !skipsSearch, "--rates and --no-search exclude each other");
         Database database = url.connectToDatabase();
         Violations violations = new Violations();
         RateSearch search = new RateSearch(firstRate, 1 + precisionPercent / 100);
         List<PeakTrial> trials = new ArrayList<>();
         Duration warmup = Duration.ofSeconds(warmupSeconds);
+        Duration trialWarmup = Duration.ofMillis(Math.min(warmup.toMillis() / 10, MAX_TRIAL_WARMUP_MILLIS));
         try (PeakMix load = new PeakMix(database, scale, sessionCount, common.seed, violations)) {
             // A first trial that failed on cold code would bound the whole search from above.
             load.runTrial(firstRate, warmup, Duration.ofMillis(1));
             System.err.println(PeakTrial.HEADER);
-            do {
-                PeakTrial trial = load.runTrial(
-                        search.getNextRate().orElseThrow(), warmup.dividedBy(10), Duration.ofSeconds(durationSeconds));
+            OptionalDouble rate = getNextRate(search, 0);
+            while (rate.isPresent() && violations.getTotalCount() == 0) {
+                PeakTrial trial = load.runTrial(rate.getAsDouble(), trialWarmup, Duration.ofSeconds(durationSeconds));
                 System.err.println(trial.formatRow());
                 trials.add(trial);
-                search.recordResult(trial.missedLimits().isEmpty());
-            } while (!skipsSearch && search.getNextRate().isPresent() && violations.getTotalCount() == 0);
+                if (listedRates.isEmpty()) {
+                    search.recordResult(trial.missedLimits().isEmpty());
+                }
+                rate = getNextRate(search, trials.size());
+            }
             load.checkFinalState();
         }
-        return new CapacityReport(
-                trials, violations.getTotalCount() == 0 ? search.getHighestPassingRate() : 0, violations.getMessages());
+        double capacity = trials.stream()
+                .filter(trial -> trial.missedLimits().isEmpty())
+                .mapToDouble(PeakTrial::correctionRate)
+                .max()
+                .orElse(0);
+        return new CapacityReport(trials, violations.getTotalCount() == 0 ? capacity : 0, violations.getMessages());
+    }
+
+    private OptionalDouble getNextRate(RateSearch search, int trialCount) {
+        if (!listedRates.isEmpty()) {
+            return trialCount < listedRates.size()
+                    ? OptionalDouble.of(listedRates.get(trialCount))
+                    : OptionalDouble.empty();
+        }
+        return skipsSearch && trialCount > 0 ? OptionalDouble.empty() : search.getNextRate();
     }
 }
