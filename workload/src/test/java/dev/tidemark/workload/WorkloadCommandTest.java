@@ -13,6 +13,7 @@ import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.dispatch.DispatchOptions;
 import dev.tidemark.workload.dispatch.DispatchRunner;
 import dev.tidemark.workload.freight.FreightReport;
+import dev.tidemark.workload.freight.PeakTrial;
 import dev.tidemark.workload.freight.RunFreightCommand;
 import dev.tidemark.workload.load.SnakeCaseJson;
 import dev.tidemark.workload.load.TimingOptions;
@@ -126,7 +127,7 @@ class WorkloadCommandTest {
     @Test
     void capacitySearchVerifiesItsTrialsAndReportsNoCapacityAfterAViolation() throws Exception {
         assertThat(initFreight()).isZero();
-        CapacityCommand.CapacityReport report = runOneTrial();
+        CapacityCommand.CapacityReport report = runCapacity("--no-search");
         assertThat(report.violations()).isEmpty();
         assertThat(report.trials()).singleElement().satisfies(trial -> {
             assertThat(trial.latencies()).containsKeys("ingest", "expiry");
@@ -136,12 +137,20 @@ class WorkloadCommandTest {
         });
 
         plantTrigger("lose_event", "INSERT ON shipment_events", "RETURN CASE WHEN NEW.id % 50 <> 0 THEN NEW END");
-        CapacityCommand.CapacityReport faulty = runOneTrial();
+        CapacityCommand.CapacityReport faulty = runCapacity("--no-search");
         assertThat(faulty.violations()).isNotEmpty();
         assertThat(faulty.capacity()).isZero();
     }
 
-    private static CapacityCommand.CapacityReport runOneTrial() throws SQLException, IOException {
+    @Test
+    void capacityRunsTheListedRatesInOrder() throws Exception {
+        assertThat(initFreight()).isZero();
+        CapacityCommand.CapacityReport report = runCapacity("--rates=60,30");
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.trials()).extracting(PeakTrial::correctionRate).containsExactly(60.0, 30.0);
+    }
+
+    private static CapacityCommand.CapacityReport runCapacity(String trialOption) throws SQLException, IOException {
         return CommandLine.populateCommand(
                         new CapacityCommand(),
                         "--url=" + POSTGRES.getUrl(),
@@ -150,7 +159,7 @@ class WorkloadCommandTest {
                         "--sessions=12",
                         "--warmup=0",
                         "--duration=2",
-                        "--no-search")
+                        trialOption)
                 .findCapacity();
     }
 

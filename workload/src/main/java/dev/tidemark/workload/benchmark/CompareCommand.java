@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,6 +77,13 @@ public final class CompareCommand implements Callable<Integer> {
     int repeatCount = 3;
 
     @Option(
+            names = "--jit-warmup",
+            paramLabel = "SECONDS",
+            description =
+                    "Tidemark first repeats each microbenchmark, shape and scale of tpcb for this long, unreported (default: ${DEFAULT-VALUE}).")
+    int jitWarmupSeconds = 20;
+
+    @Option(
             names = "--sessions",
             split = ",",
             paramLabel = "COUNT",
@@ -104,6 +112,10 @@ public final class CompareCommand implements Callable<Integer> {
         TPCB
     }
 
+    private interface UnreportedRun {
+        void run() throws SQLException, IOException;
+    }
+
     private record Server(
             Dialect dialect,
             MicroRunner micro,
@@ -118,6 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
         dispatchOptions.validateRanges();
         largeOptions.validateRanges();
         checkArgument(repeatCount > 0, "--repeats must be positive, but is %s", repeatCount);
+        checkArgument(jitWarmupSeconds >= 0, "--jit-warmup must not be negative, but is %s", jitWarmupSeconds);
         Path postgresDirectory = options.findPostgresDirectory();
         clusterOptions.createDataDirectory();
         try (TidemarkCluster tidemark = new TidemarkCluster(clusterOptions, Map.of());
@@ -161,6 +174,9 @@ public final class CompareCommand implements Callable<Integer> {
         }
         for (Microbenchmark benchmark : options.benchmarks) {
             for (ClientKind client : Iterables.filter(options.clients, kind -> kind.supportsBenchmark(benchmark))) {
+                Trial warmupTrial =
+                        options.createTrial(benchmark, client, Collections.max(sessionCounts), common.seed - 1);
+                warmUpJit(() -> servers.getFirst().micro.runTrial(warmupTrial));
                 List<Integer> bestCounts = new ArrayList<>();
                 for (Server server : servers) {
                     bestCounts.add(findBestSessionCount(server, benchmark, client));
@@ -236,6 +252,7 @@ public final class CompareCommand implements Callable<Integer> {
             server.dispatch.loadTables();
         }
         for (DispatchOptions.Mix mix : dispatchOptions.listMixes()) {
+            warmUpJit(() -> servers.getFirst().dispatch.runMix(mix, Collections.max(sessionCounts), common.seed - 1));
             for (int sessionCount : sessionCounts) {
                 Row row = addRow("%s (%d sessions)".formatted(mix.name(), sessionCount), "per s");
                 for (int repeat = 0; repeat < repeatCount; repeat++) {
@@ -272,6 +289,7 @@ public final class CompareCommand implements Callable<Integer> {
             for (Server server : servers) {
                 server.tpcb.loadTables(branchCount);
             }
+            warmUpJit(() -> servers.getFirst().tpcb.runTrial(Collections.max(sessionCounts), common.seed - 1));
             for (int sessionCount : sessionCounts) {
                 String work = "TPC-B at scale %d (%d sessions)".formatted(branchCount, sessionCount);
                 Row rate = addRow(work, "per s");
@@ -286,6 +304,13 @@ public final class CompareCommand implements Callable<Integer> {
                     }
                 }
             }
+        }
+    }
+
+    private void warmUpJit(UnreportedRun warmup) throws SQLException, IOException {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(jitWarmupSeconds);
+        while (System.nanoTime() - endNanos < 0) {
+            warmup.run();
         }
     }
 
