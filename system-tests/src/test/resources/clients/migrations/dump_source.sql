@@ -10,6 +10,8 @@ CREATE TABLE tenders (
     created_at timestamptz NOT NULL DEFAULT now());
 CREATE TABLE notes (tender_id bigint REFERENCES tenders DEFERRABLE INITIALLY DEFERRED, body text);
 CREATE INDEX ON tenders (carrier_id, created_at DESC) WHERE status = 'open';
+CREATE UNIQUE INDEX ON carriers (lower(name));
+CREATE UNIQUE INDEX ON tenders (((terms ->> 'n')::int)) WHERE status IN ('open', 'won') AND terms IS NOT NULL;
 COMMENT ON TABLE tenders IS 'Offers to carriers';
 CREATE VIEW open_tenders AS SELECT t.id, c.name FROM tenders t JOIN carriers c ON c.id = t.carrier_id WHERE status = 'open';
 CREATE MATERIALIZED VIEW tender_counts AS SELECT name, count(*) FROM open_tenders GROUP BY name;

@@ -5,6 +5,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -25,9 +26,10 @@ final class UniqueKeyRebuild {
     static StatementPlan.Write planInsertion(TableDefinition table, TableDefinition.UniqueConstraint constraint) {
         PlanningContext planning = new PlanningContext();
         Relation.Scan scan = planning.createScan(table);
-        List<Expression.Column> key = scan.getColumns(constraint.columns());
+        Projection values = planning.materialize(scan, constraint.listKeyValues(scan.columns()));
+        List<Expression.Column> key = values.columns();
         Relation keys = Relations.createDistinct(
-                new Relation.Filter(scan, Relations.mapAll(key, Predicates::createIsNotNull)), key);
+                new Relation.Filter(values.relation(), Relations.mapAll(key, Predicates::createIsNotNull)), key);
         return BoundWrite.create(constraint.keyTableId(), keys, null, BoundWrite.createRow(key))
                 .createPlan(planning);
     }

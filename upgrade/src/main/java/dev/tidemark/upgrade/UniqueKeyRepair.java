@@ -50,7 +50,9 @@ public final class UniqueKeyRepair {
     void repairConstraints(Catalog catalog) {
         for (TableDefinition table : catalog.tables().values()) {
             for (UniqueConstraint constraint : table.uniqueConstraints()) {
-                if (!finishedKeyTableIds.contains(constraint.keyTableId())
+                // The releases that could store wrong keys had no computed ones.
+                if (!constraint.isComputed()
+                        && !finishedKeyTableIds.contains(constraint.keyTableId())
                         && !coordinator.getCatalog().isUpgraded()) {
                     repairConstraint(table, constraint);
                     finishedKeyTableIds.add(constraint.keyTableId());

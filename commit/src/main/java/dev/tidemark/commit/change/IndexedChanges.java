@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.KeyCondition;
 import java.util.Collection;
@@ -39,8 +40,8 @@ final class IndexedChanges {
 
     private final Map<Bytes, RowChange> changes;
     private final MemoryContext memory;
-    private final Map<List<Integer>, Integer> scanCounts = new HashMap<>(0);
-    private final Map<List<Integer>, NavigableSet<IndexEntry>> indexes = new HashMap<>(0);
+    private final Map<IndexKey, Integer> scanCounts = new HashMap<>(0);
+    private final Map<IndexKey, NavigableSet<IndexEntry>> indexes = new HashMap<>(0);
     private long indexBytes;
 
     /** Doubles whenever an index does not fit, so that few attempts are wasted. */
@@ -48,6 +49,13 @@ final class IndexedChanges {
 
     /** A change has one entry for its old row and one for its new row, unless they are equal. */
     private record IndexEntry(Bytes key, Bytes primaryKey) {}
+
+    /** {@code columns} of a row or, if {@code computed} is present, of the keys that it computes. */
+    private record IndexKey(List<Integer> columns, KeyCondition.@Nullable Computed computed) {
+        Bytes encodeKey(Row row) {
+            return KeyCodec.encodeColumns(computed == null ? row : computed.evaluateKeys(row), columns);
+        }
+    }
 
     /** The indexes count in {@code memory}. */
     IndexedChanges(Map<Bytes, RowChange> initialChanges, MemoryContext memory) {
@@ -66,9 +74,9 @@ final class IndexedChanges {
         if (indexes.isEmpty()) {
             return;
         }
-        indexes.forEach((columns, index) -> {
-            streamEntries(previous, columns).filter(index::remove).forEach(entry -> countEntry(entry, -1));
-            addEntries(current, columns, index);
+        indexes.forEach((key, index) -> {
+            streamEntries(previous, key).filter(index::remove).forEach(entry -> countEntry(entry, -1));
+            addEntries(current, key, index);
         });
         if (isOverLimit()) {
             dropIndexes();
@@ -82,8 +90,8 @@ final class IndexedChanges {
         addIndexBytes(-indexBytes);
     }
 
-    private void addEntries(@Nullable RowChange change, List<Integer> columns, NavigableSet<IndexEntry> index) {
-        streamEntries(change, columns).filter(index::add).forEach(entry -> countEntry(entry, 1));
+    private void addEntries(@Nullable RowChange change, IndexKey key, NavigableSet<IndexEntry> index) {
+        streamEntries(change, key).filter(index::add).forEach(entry -> countEntry(entry, 1));
     }
 
     private void countEntry(IndexEntry entry, long sign) {
@@ -99,9 +107,15 @@ final class IndexedChanges {
         return memory.getUsedBytes() > MAX_SCARCE_INDEX_BYTES && memory.isUnderPressure();
     }
 
-    /** Returns, once each, at least the changes whose old or new row satisfies {@code condition}. */
-    Collection<RowChange> selectCandidates(KeyCondition condition) {
-        NavigableSet<IndexEntry> index = findOrCreateIndex(condition.getColumns());
+    /** Returns, once each, at least the changes whose old or new row satisfies {@code selection}. */
+    Collection<RowChange> selectCandidates(KeyCondition selection) {
+        KeyCondition condition =
+                selection instanceof KeyCondition.Computed computed ? computed.keyCondition() : selection;
+        NavigableSet<IndexEntry> index = findOrCreateIndex(new IndexKey(
+                condition.getColumns(),
+                selection instanceof KeyCondition.Computed computed
+                        ? new KeyCondition.Computed(computed.keys(), KeyCondition.ALL)
+                        : null));
         if (index == null) {
             return changes.values();
         }
@@ -129,33 +143,33 @@ final class IndexedChanges {
         }
     }
 
-    /** Returns null if a read by {@code columns} must scan. */
-    private synchronized @Nullable NavigableSet<IndexEntry> findOrCreateIndex(List<Integer> columns) {
-        if (!columns.isEmpty()
+    /** Returns null if a read by {@code key} must scan. */
+    private synchronized @Nullable NavigableSet<IndexEntry> findOrCreateIndex(IndexKey key) {
+        if (!key.columns().isEmpty()
                 && changes.size() >= MIN_INDEXED_CHANGE_COUNT
                 && indexes.size() < MAX_INDEX_COUNT
-                && !indexes.containsKey(columns)
-                && scanCounts.merge(columns, 1, Integer::sum) > maxScanCount) {
+                && !indexes.containsKey(key)
+                && scanCounts.merge(key, 1, Integer::sum) > maxScanCount) {
             NavigableSet<IndexEntry> index = new TreeSet<>(ENTRY_ORDER);
             long previousBytes = indexBytes;
             for (RowChange change : changes.values()) {
-                addEntries(change, columns, index);
+                addEntries(change, key, index);
                 if (isOverLimit()) {
                     addIndexBytes(previousBytes - indexBytes);
                     maxScanCount *= 2;
                     return null;
                 }
             }
-            indexes.put(columns, index);
+            indexes.put(key, index);
         }
-        return indexes.get(columns);
+        return indexes.get(key);
     }
 
-    private static Stream<IndexEntry> streamEntries(@Nullable RowChange change, List<Integer> columns) {
+    private static Stream<IndexEntry> streamEntries(@Nullable RowChange change, IndexKey key) {
         return change == null
                 ? Stream.empty()
                 : Stream.concat(Stream.ofNullable(change.oldRow()), Stream.ofNullable(change.newRow()))
-                        .map(row -> new IndexEntry(KeyCodec.encodeColumns(row, columns), change.key()));
+                        .map(row -> new IndexEntry(key.encodeKey(row), change.key()));
     }
 
     private static @Nullable RowChange composeChanges(RowChange earlier, RowChange later) {

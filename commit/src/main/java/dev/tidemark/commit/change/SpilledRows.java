@@ -77,7 +77,7 @@ final class SpilledRows implements AutoCloseable {
 
     private UpdateCursor findRows(KeyCondition condition, Cancellation cancellation) {
         return switch (condition) {
-            case KeyCondition.All _ -> rows.openCursor();
+            case KeyCondition.All _, KeyCondition.Computed _ -> rows.openCursor();
             case KeyCondition.Equal(List<Integer> columns, Set<Bytes> keys) ->
                 Cursors.fromIterator(getIndex(columns, cancellation).iteratePrefixes(new TreeSet<>(keys)));
             case KeyCondition.Range range ->

@@ -102,7 +102,9 @@ record UncommittedSchema(Catalog planned, Catalog stored) {
 
     /** Returns a read of at least the rows of {@code spec}. It has a reduction only if it is {@code spec}. */
     private static ReadSpec removeAddedColumns(ReadSpec spec, int storedWidth) {
-        boolean hasStoredCondition = spec.condition().getColumns().stream().allMatch(column -> column < storedWidth);
+        boolean hasStoredCondition = spec.condition() instanceof KeyCondition.Computed computed
+                ? readsOnlyStoredColumns(computed.keys().stream(), storedWidth)
+                : spec.condition().getColumns().stream().allMatch(column -> column < storedWidth);
         boolean hasStoredFilter = readsOnlyStoredColumns(Stream.ofNullable(spec.filter()), storedWidth);
         if (hasStoredCondition && hasStoredFilter && reducesOnlyStoredColumns(spec.reduction(), storedWidth)) {
             return spec;

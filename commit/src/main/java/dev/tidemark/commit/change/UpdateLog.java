@@ -62,7 +62,7 @@ final class UpdateLog {
     /** Passes {@code visitor} at least the entries of the table {@code tableId} whose row satisfies {@code condition}. */
     void visitCandidates(int tableId, KeyCondition condition, Consumer<Entry> visitor) {
         TableEntries table = getTable(tableId);
-        if (condition instanceof KeyCondition.All) {
+        if (condition.getColumns().isEmpty()) {
             table.entries.forEach(visitor);
         } else {
             table.indexes

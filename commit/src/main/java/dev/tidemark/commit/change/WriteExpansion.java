@@ -1,5 +1,7 @@
 package dev.tidemark.commit.change;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -8,10 +10,13 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.function.ComputedKeys;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the output rows of a write plan into updates to its table and to the key tables of its unique constraints. */
 public final class WriteExpansion {
+    /** By the identity of the constraint. */
+    private static final Cache<TableDefinition.UniqueConstraint, ComputedKeys> COMPUTED_KEYS =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
     private WriteExpansion() {}
 
     /** Passes the updates of the row {@code output} of a {@link StatementPlan.Write} to {@code consumer}. */
@@ -35,8 +44,8 @@ public final class WriteExpansion {
             consumer.accept(new TableUpdate(table.id(), newKey, newRow, diff, isNewKey));
         }
         for (TableDefinition.UniqueConstraint constraint : table.uniqueConstraints()) {
-            Row oldKeyRow = projectUniqueKey(oldRow, constraint);
-            Row newKeyRow = projectUniqueKey(newRow, constraint);
+            Row oldKeyRow = projectUniqueKey(table, oldRow, constraint);
+            Row newKeyRow = projectUniqueKey(table, newRow, constraint);
             if (Objects.equals(oldKeyRow, newKeyRow)) {
                 continue;
             }
@@ -80,9 +89,19 @@ public final class WriteExpansion {
                 && !table.columns().get(table.primaryKey().getFirst()).hidden();
     }
 
-    private static @Nullable Row projectUniqueKey(@Nullable Row row, TableDefinition.UniqueConstraint constraint) {
+    private static @Nullable Row projectUniqueKey(
+            TableDefinition table, @Nullable Row row, TableDefinition.UniqueConstraint constraint) {
         if (row == null) {
             return null;
+        }
+        if (constraint.isComputed()) {
+            Row key = COMPUTED_KEYS
+                    .get(
+                            constraint,
+                            _ -> new ComputedKeys(
+                                    constraint.listKeyValues(LinearPlan.createColumns(table.getColumnTypes()))))
+                    .evaluateKeys(row);
+            return Arrays.asList(key.getValues()).contains(null) ? null : key;
         }
         Object[] values = new Object[constraint.columns().size()];
         for (int index = 0; index < values.length; index++) {

@@ -24,7 +24,7 @@ public record KeyBounds(Bytes minKey, Bytes maxKey) {
             return true;
         }
         return switch (condition) {
-            case KeyCondition.All _ -> true;
+            case KeyCondition.All _, KeyCondition.Computed _ -> true;
             case KeyCondition.Equal equal -> equal.keys().stream().anyMatch(this::contains);
             case KeyCondition.Range range ->
                 range.lower().compareTo(maxKey) <= 0 && range.upper().compareTo(minKey) > 0;

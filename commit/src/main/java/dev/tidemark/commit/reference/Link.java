@@ -167,6 +167,12 @@ final class Link {
                 foreignKey.withValidation(),
                 child.id(),
                 parents.getTableId(),
-                changesChildren() ? List.of(child.columns(), child.checks(), child.uniqueConstraints()) : List.of());
+                changesChildren()
+                        ? List.of(
+                                child.columns(),
+                                child.checks(),
+                                child.uniqueConstraints(),
+                                child.listEvaluatedIndexes())
+                        : List.of());
     }
 }

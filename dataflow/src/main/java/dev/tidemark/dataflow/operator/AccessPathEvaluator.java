@@ -9,6 +9,7 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.sql.expression.Evaluator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.plan.AccessPath;
@@ -24,6 +25,9 @@ final class AccessPathEvaluator {
     /** Past this many combinations of IN lists, further columns are left to the filter. */
     static final int MAX_KEY_COMBINATIONS = 1 << 16;
 
+    /** The expressions to whose values {@link #path} applies, or none if it applies to the columns. */
+    private final List<Expression> computedKeys;
+
     private final AccessPath path;
 
     /** The candidate arrays of an equality, or the prefix of a range. */
@@ -33,8 +37,9 @@ final class AccessPathEvaluator {
     private final Evaluator[] upperValues;
     private final @Nullable Evaluator textPrefix;
 
-    AccessPathEvaluator(AccessPath path) {
-        this.path = path;
+    AccessPathEvaluator(AccessPath tablePath) {
+        this.computedKeys = tablePath instanceof AccessPath.Computed computed ? computed.keys() : List.of();
+        this.path = tablePath instanceof AccessPath.Computed computed ? computed.keyPath() : tablePath;
         AccessPath.Range range =
                 path instanceof AccessPath.Range value ? value : new AccessPath.Range(List.of(), List.of(), null, null);
         this.operands = ExpressionCompiler.compileAll(
@@ -52,6 +57,7 @@ final class AccessPathEvaluator {
     static boolean isEmpty(KeyCondition condition) {
         return switch (condition) {
             case KeyCondition.All _ -> false;
+            case KeyCondition.Computed computed -> isEmpty(computed.keyCondition());
             case KeyCondition.Equal equal -> equal.keys().isEmpty();
             case KeyCondition.Range range -> range.lower().compareTo(range.upper()) >= 0;
         };
@@ -79,11 +85,14 @@ final class AccessPathEvaluator {
 
     /** {@code row} is the left row of a join, if the path is correlated with it. */
     KeyCondition evaluate(Row row, StatementContext context) {
-        return switch (path) {
-            case AccessPath.Full _ -> KeyCondition.ALL;
+        KeyCondition condition = switch (path) {
+            case AccessPath.Full _, AccessPath.Computed _ -> KeyCondition.ALL;
             case AccessPath.Equal equal -> evaluateEquality(equal.columns(), row, context);
             case AccessPath.Range range -> evaluateRange(range, row, context);
         };
+        return computedKeys.isEmpty() || condition instanceof KeyCondition.All
+                ? condition
+                : new KeyCondition.Computed(computedKeys, condition);
     }
 
     /** Returns the keys of the values that the equality column at {@code position} may have. */

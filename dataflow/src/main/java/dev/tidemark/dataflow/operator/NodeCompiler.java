@@ -54,6 +54,7 @@ final class NodeCompiler {
             case PhysicalPlan.SystemScan scan -> ConstantNode.compileSystemScan(scan.plan());
             case PhysicalPlan.Constant constant -> ConstantNode.wrap(compile(constant.input()));
             case PhysicalPlan.Scan(TableRead read) -> addFilter(read, ScanNode.createForRows(new TableAccess(read)));
+            case PhysicalPlan.ComputedLookup lookup -> addFilter(lookup.read(), ScanNode.createForComputedKeys(lookup));
             case PhysicalPlan.ColumnScan scan ->
                 new ColumnScanNode(new TableAccess(scan.read()), scan.columns(), compile(scan.wholeRows()));
             case PhysicalPlan.CountedScan scan -> compileCountedScan(scan);

@@ -151,7 +151,7 @@ record OrderInterval(
                         columns, range.lower(), Comparators.min(range.upper(), KeyCodec.getPrefixEnd(boundKey)));
     }
 
-    /** Returns null if {@code condition} has several keys. */
+    /** Returns null if {@code condition} has several keys, or computed ones. */
     private static KeyCondition.@Nullable Range toRange(KeyCondition condition) {
         return switch (condition) {
             case KeyCondition.All _ -> createPrefixRange(List.of(), Bytes.EMPTY);
@@ -161,6 +161,7 @@ record OrderInterval(
                                 equal.columns(), equal.keys().iterator().next())
                         : null;
             case KeyCondition.Range range -> range;
+            case KeyCondition.Computed _ -> null;
         };
     }
 

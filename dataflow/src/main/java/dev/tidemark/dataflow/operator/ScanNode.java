@@ -11,6 +11,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.physical.PhysicalPlan;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
 import java.util.ArrayList;
@@ -33,6 +34,17 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
 
     static ScanNode createForRows(TableAccess access) {
         return new ScanNode(access, access::createSpec);
+    }
+
+    static ScanNode createForComputedKeys(PhysicalPlan.ComputedLookup lookup) {
+        TableAccess rows = new TableAccess(lookup.read());
+        return new ScanNode(
+                new TableAccess(lookup.keyRead()),
+                (condition, context) -> rows.createFilteredSpec(
+                        condition instanceof KeyCondition.All
+                                ? rows.evaluateAccessPath(context)
+                                : new KeyCondition.Computed(lookup.keys(), condition),
+                        context));
     }
 
     /**

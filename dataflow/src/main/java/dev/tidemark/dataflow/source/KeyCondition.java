@@ -1,10 +1,14 @@
 package dev.tidemark.dataflow.source;
 
+import com.google.common.collect.MapMaker;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Tag;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.function.ComputedKeys;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,6 +27,15 @@ public sealed interface KeyCondition {
 
     boolean matches(Row row);
 
+    /** Returns how many keys {@code condition} lists. */
+    static int countKeys(KeyCondition condition) {
+        return switch (condition) {
+            case Equal equal -> equal.keys().size();
+            case Computed computed -> countKeys(computed.keyCondition());
+            case All _, Range _ -> 0;
+        };
+    }
+
     @Tag(0xDAA9B511)
     record All() implements KeyCondition {
         @Override
@@ -38,6 +51,33 @@ public sealed interface KeyCondition {
         @Override
         public boolean matches(Row row) {
             return true;
+        }
+    }
+
+    /** The values of {@code keys}, those of a computed index, satisfy {@code keyCondition}. It names no column of the table. */
+    @Tag(0x3C0E71D5)
+    record Computed(List<Expression> keys, KeyCondition keyCondition) implements KeyCondition {
+        /** By the identity of {@link #keys}. */
+        private static final Map<List<Expression>, ComputedKeys> COMPILED_KEYS =
+                new MapMaker().weakKeys().makeMap();
+
+        @Override
+        public List<Integer> getColumns() {
+            return List.of();
+        }
+
+        @Override
+        public KeyCondition withColumns(List<Integer> newColumns) {
+            throw new UnsupportedOperationException("a computed condition applies only to the rows of its table");
+        }
+
+        @Override
+        public boolean matches(Row row) {
+            return keyCondition.matches(evaluateKeys(row));
+        }
+
+        public Row evaluateKeys(Row row) {
+            return COMPILED_KEYS.computeIfAbsent(keys, ComputedKeys::new).evaluateKeys(row);
         }
     }
 

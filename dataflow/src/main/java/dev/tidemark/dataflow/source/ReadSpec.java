@@ -58,9 +58,7 @@ public record ReadSpec(
 
     /** Returns the approximate heap size, for a cache that retains it. Constants and keys can be of any size. */
     public long estimateHeapBytes() {
-        long keyCount =
-                condition instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
-        return KEY_OVERHEAD_BYTES * keyCount
+        return KEY_OVERHEAD_BYTES * KeyCondition.countKeys(condition)
                 + HEAP_BYTES_PER_ENCODED_BYTE * Codec.of(ReadSpec.class).encode(this).length;
     }
 

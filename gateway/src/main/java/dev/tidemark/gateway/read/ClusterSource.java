@@ -262,6 +262,7 @@ public final class ClusterSource implements DataSource {
     private boolean usesSharedChanges(ReadSpec spec) {
         return context.replicaIndex() == null
                 && !(spec.condition() instanceof KeyCondition.Range)
+                && !(spec.condition() instanceof KeyCondition.Computed)
                 && !(spec.condition() instanceof KeyCondition.Equal equal
                         && equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT)
                 && catalog.get().getTable(spec.tableId()).kind() == TableKind.BASE;
@@ -460,7 +461,8 @@ public final class ClusterSource implements DataSource {
             return false;
         }
         return switch (spec.condition()) {
-            case KeyCondition.Equal equal -> equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT;
+            case KeyCondition.Equal _, KeyCondition.Computed _ ->
+                KeyCondition.countKeys(spec.condition()) > MAX_INTERACTIVE_KEY_COUNT;
             case KeyCondition.Range _ -> false;
             case KeyCondition.All _ ->
                 afterTimestamp == null

@@ -34,9 +34,10 @@ insert
         (DEFAULT VALUES | query (AS OF asOf=operand)?) onConflict? returning?
     ;
 onConflict
-    : ON CONFLICT (nameList | ON CONSTRAINT identifier)?
+    : ON CONFLICT (conflictTarget | ON CONSTRAINT identifier)?
         DO (NOTHING | UPDATE SET assignment (',' assignment)* where?)
     ;
+conflictTarget: '(' indexItem (',' indexItem)* ')' where?;
 update: UPDATE ONLY? qualifiedName (AS? identifier)? SET assignment (',' assignment)* (FROM fromList)? where? returning?;
 delete: DELETE FROM ONLY? qualifiedName (AS? identifier)? (USING fromList)? where? returning?;
 merge: MERGE INTO ONLY? qualifiedName (AS? identifier)? USING fromItem ON expression mergeClause+ returning?;

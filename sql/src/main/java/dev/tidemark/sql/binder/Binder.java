@@ -12,6 +12,7 @@ import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
@@ -214,6 +215,24 @@ public final class Binder {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
         }
         return ConstantFolder.foldConstants(value);
+    }
+
+    /** Binds a key of an index of {@code table}, for the catalog. Its columns are positions. */
+    public Expression bindIndexKey(ExpressionNode node, TableDefinition table) {
+        int castCount = context.getSchemaTracker().getCastCount();
+        Expression value = ComputedKeys.removeSessionZone(
+                context.resolveUnknown(
+                        createRowBinder(table, "index expressions").bind(node)),
+                ComputedKeys::isFixedZone);
+        checkReadsNoNames(castCount, "an index expression");
+        return ConstantFolder.foldConstants(
+                Expressions.findColumn(value) >= 0 ? Expressions.stripRelabeling(value) : value);
+    }
+
+    /** Returns the name that the key {@code node} contributes to the generated name of its index. */
+    public static String deriveIndexKeyName(ExpressionNode node) {
+        String name = ColumnNames.deriveName(node);
+        return name.equals(ColumnNames.ANONYMOUS) ? "expr" : name;
     }
 
     /** Returns the type of the USING clause {@code node} of a column of {@code table}, and throws unless it depends on one row alone. */

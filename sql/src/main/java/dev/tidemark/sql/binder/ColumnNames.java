@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the name of a result column that has no alias, as PostgreSQL does. */
 final class ColumnNames {
-    private static final String ANONYMOUS = "?column?";
+    static final String ANONYMOUS = "?column?";
 
     private ColumnNames() {}
 

@@ -1,8 +1,6 @@
 package dev.tidemark.sql.binder;
 
 import com.google.common.collect.Streams;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.DeferredErrors;
@@ -11,7 +9,6 @@ import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.KeyConflicts;
-import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
@@ -24,12 +21,10 @@ import dev.tidemark.sql.plan.Plan.JoinKind;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,6 +37,12 @@ final class ConflictBinder {
     private final WriteTarget target;
     private final TableDefinition table;
     private final DataStatement.OnConflict node;
+    private final List<ConflictKey> conflictKeys;
+
+    /** The values of those keys that are not plain columns. A proposed row has them after the columns of the table. */
+    private final List<Expression> computedValues = new ArrayList<>();
+
+    /** The positions of each of {@link #conflictKeys} in a proposed row. */
     private final List<List<Integer>> keys;
 
     ConflictBinder(BindContext context, WriteTarget target, DataStatement.OnConflict node) {
@@ -50,51 +51,46 @@ final class ConflictBinder {
         this.target = target;
         this.table = target.getTable();
         this.node = node;
-        this.keys = findKeys();
+        this.conflictKeys = ConflictKey.inferKeys(context, table, target.getName(), node);
+        this.keys = conflictKeys.stream()
+                .map(key -> key.listValues().stream().map(this::assignPosition).toList())
+                .toList();
     }
 
-    /** Returns the columns of each constraint whose conflicts the clause handles. */
-    private List<List<Integer>> findKeys() {
-        Map<String, List<Integer>> keysByName = new LinkedHashMap<>();
-        if (!table.columns().get(table.primaryKey().getFirst()).hidden()) {
-            keysByName.put(table.primaryKeyName(), table.primaryKey());
+    private int assignPosition(Expression keyValue) {
+        if (keyValue instanceof Column column) {
+            return column.index();
         }
-        table.uniqueConstraints().stream()
-                .filter(constraint -> node.constraintName() == null || !constraint.indexOnly())
-                .forEach(constraint -> keysByName.put(constraint.name(), constraint.columns()));
-        if (node.constraintName() != null) {
-            List<Integer> key = keysByName.get(node.constraintName());
-            if (key == null) {
-                throw new SqlException(
-                        SqlState.UNDEFINED_OBJECT,
-                        "constraint \"" + node.constraintName() + "\" for table \"" + table.name()
-                                + "\" does not exist");
-            }
-            return List.of(key);
-        }
-        if (node.columnNames().isEmpty()) {
-            if (!node.assignments().isEmpty()) {
-                throw new SqlException(
-                        SqlState.SYNTAX_ERROR,
-                        "ON CONFLICT DO UPDATE requires inference specification or constraint name");
-            }
-            return List.copyOf(keysByName.values());
-        }
-        Set<Integer> positions = node.columnNames().stream()
-                .map(name -> RelationNames.getColumn(table, name))
-                .collect(Collectors.toSet());
-        return List.of(keysByName.values().stream()
-                .filter(key -> positions.equals(Set.copyOf(key)))
-                .findFirst()
-                .orElseThrow(() -> new SqlException(
-                        SqlState.INVALID_COLUMN_REFERENCE,
-                        "there is no unique or exclusion constraint matching the ON CONFLICT specification")));
+        computedValues.add(keyValue);
+        return getProposedWidth() - 1;
+    }
+
+    private int getProposedWidth() {
+        return table.columns().size() + computedValues.size();
+    }
+
+    /** Returns {@code row}, followed by its {@link #computedValues}. */
+    private List<Expression> appendComputedValues(List<? extends Expression> row) {
+        List<Expression> values = List.copyOf(row);
+        return Relations.concat(
+                values, Relations.mapAll(computedValues, value -> Expressions.substituteColumns(value, values)));
+    }
+
+    private List<Column> selectTableColumns(Projection rows) {
+        return rows.columns().subList(0, table.columns().size());
+    }
+
+    private List<Expression> matchKey(int keyIndex, Projection proposed, Relation.Scan existing) {
+        return conflictKeys.get(keyIndex).matchRow(selectColumns(proposed, keys.get(keyIndex)), existing.columns());
     }
 
     /** As in PostgreSQL, a proposed row must satisfy the NOT NULL and CHECK constraints even if it conflicts. */
     BoundWrite bindConflicts(Projection proposed) {
         boolean mayRepeatKeys = !RelationProperties.hasExactlyOneRow(proposed.relation());
-        Projection checked = mayRepeatKeys ? checkInLastColumn(proposed) : checkInFilter(proposed);
+        Projection valid = mayRepeatKeys ? checkInLastColumn(proposed) : checkInFilter(proposed);
+        Projection checked = computedValues.isEmpty()
+                ? valid
+                : planning.materialize(valid.relation(), appendComputedValues(valid.columns()));
         if (node.assignments().isEmpty()) {
             return bindDoNothing(checked, mayRepeatKeys);
         }
@@ -164,13 +160,9 @@ final class ConflictBinder {
     private BoundWrite bindDoNothing(Projection proposed, boolean mayRepeatKeys) {
         NumberedRows numbered = mayRepeatKeys && !keys.isEmpty() ? numberRows(proposed) : null;
         Relation rows = numbered == null ? proposed.relation() : numbered.rows().relation();
-        for (List<Integer> key : keys) {
+        for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
             Relation.Scan existing = planning.createScan(table);
-            rows = new Relation.Join(
-                    JoinKind.ANTI,
-                    rows,
-                    existing,
-                    EquiCondition.equateAll(selectColumns(proposed, key), existing.getColumns(key), false));
+            rows = new Relation.Join(JoinKind.ANTI, rows, existing, matchKey(keyIndex, proposed, existing));
         }
         Projection inserted = new Projection(rows, proposed.columns());
         if (numbered != null && keys.size() > 1) {
@@ -182,7 +174,7 @@ final class ConflictBinder {
         return target.finishWrite(
                 target.deriveReturningOrder(inserted.relation()),
                 null,
-                WriteTarget.RowVersion.of(inserted.columns()),
+                WriteTarget.RowVersion.of(selectTableColumns(inserted)),
                 List.of());
     }
 
@@ -211,7 +203,7 @@ final class ConflictBinder {
                         replaceSortColumns(
                                 returningOrder, inserted.columns().stream().skip(width))),
                 null,
-                WriteTarget.RowVersion.of(inserted.columns().subList(0, width)),
+                WriteTarget.RowVersion.of(selectTableColumns(inserted)),
                 List.of());
     }
 
@@ -238,7 +230,8 @@ final class ConflictBinder {
     private Projection groupByKey(Projection rows, Column rowNumber) {
         List<Integer> key = keys.getFirst();
         List<Expression> nullTests = key.stream()
-                .filter(position -> !table.columns().get(position).notNull())
+                .filter(position -> position >= table.columns().size()
+                        || !table.columns().get(position).notNull())
                 .<Expression>map(
                         position -> new Expression.IsNull(rows.columns().get(position)))
                 .toList();
@@ -261,15 +254,22 @@ final class ConflictBinder {
         return Guards.refuseRepeatedKeys(planning, groups, proposed.columns(), KeyConflicts.REPEATED_KEY);
     }
 
-    /** Returns false if each column of the key is unassigned, or gets its own value from the existing or the proposed row. */
+    /**
+     * Returns false if each column that the key reads is unassigned, or gets its own value from the existing or the proposed row and
+     * is combined with no other.
+     */
     private boolean mayChangeKey() {
-        if (keys.getFirst().stream()
-                .anyMatch(position -> table.columns().get(position).isGenerated())) {
-            return true;
-        }
-        List<String> keyNames = keys.getFirst().stream()
-                .map(position -> table.columns().get(position).name())
-                .toList();
+        ConflictKey key = conflictKeys.getFirst();
+        return Relations.concat(key.keys(), Expressions.splitConjuncts(key.predicate())).stream()
+                .map(part -> Expressions.collectColumns(part).stream()
+                        .mapToObj(table.columns()::get)
+                        .toList())
+                .anyMatch(columns -> columns.stream()
+                        .anyMatch(column -> column.isGenerated() || mayAssign(column.name(), columns.size() > 1)));
+    }
+
+    /** Returns whether the column {@code columnName} is assigned. Its own values count only if {@code includesOwnValues}. */
+    private boolean mayAssign(String columnName, boolean includesOwnValues) {
         return node.assignments().stream()
                 .anyMatch(assignment -> IntStream.range(
                                 0, assignment.columnNames().size())
@@ -279,19 +279,19 @@ final class ConflictBinder {
                                             && index < row.elements().size()
                                     ? row.elements().get(index)
                                     : assignment.value();
-                            return keyNames.contains(name)
-                                    && !(value instanceof ExpressionNode.ColumnReference column
-                                            && column.name().equals(name));
+                            return name.equals(columnName)
+                                    && (includesOwnValues
+                                            || !(value instanceof ExpressionNode.ColumnReference column
+                                                    && column.name().equals(name)));
                         }));
     }
 
     /** Returns the proposed rows, each followed by the existing row with its key or by NULLs. */
     private Projection joinExistingRows(Projection proposed) {
         Relation.Scan existing = planning.createScan(table);
-        List<Expression> conditions = EquiCondition.equateAll(
-                selectColumns(proposed, keys.getFirst()), existing.getColumns(keys.getFirst()), false);
+
         return new Projection(
-                new Relation.Join(JoinKind.LEFT, proposed.relation(), existing, conditions),
+                new Relation.Join(JoinKind.LEFT, proposed.relation(), existing, matchKey(0, proposed, existing)),
                 Relations.concat(proposed.columns(), existing.columns()));
     }
 
@@ -321,17 +321,19 @@ final class ConflictBinder {
         NumberedRows numbered = numberRows(proposed);
         Projection joined = joinExistingRows(numbered.rows());
         List<Column> existing = getExistingColumns(joined);
-        int width = existing.size();
+        // The function needs all three rows in one layout, but not the computed values of the existing one.
+        List<Expression> padding = Relations.mapAll(computedValues, value -> new Constant(null, value.type()));
+        List<Expression> paddedRow = Relations.concat(existing, padding);
         Map<Integer, Expression> assigned = bindAssignments(joined);
         Expression isUpdated =
                 new Expression.And(List.of(new Expression.Not(createIsNew(existing)), bindWhere(joined)));
-        Expression updatedRow = BoundWrite.createRow(IntStream.range(0, width)
+        Expression updatedRow = BoundWrite.createRow(appendComputedValues(IntStream.range(0, existing.size())
                 .mapToObj(position -> assigned.getOrDefault(position, existing.get(position)))
-                .toList());
+                .toList()));
         List<AggregateCall.Ordering> returningOrder = target.hasReturningClause() ? numbered.order() : List.of();
         List<Expression> fields = List.of(
                 BoundWrite.createRow(proposed.columns()),
-                createOldRow(existing),
+                createOldRow(paddedRow),
                 DeferredErrors.deferErrors(new Expression.Case(List.of(isUpdated), List.of(updatedRow), NO_ROW)),
                 BoundWrite.createRow(AggregateCall.getSortKeys(returningOrder)));
         Projection rows =
@@ -343,12 +345,12 @@ final class ConflictBinder {
                 KeyConflicts.UPDATE_FUNCTION,
                 keys,
                 planning.createColumnsFor(
-                        Relations.concat(Relations.concat(existing, existing), listSortColumns(returningOrder))));
+                        Relations.concat(Relations.concat(paddedRow, paddedRow), listSortColumns(returningOrder))));
         return finishDoUpdate(
                 getExistingColumns(changes),
-                new Projection(changes.relation(), changes.columns().subList(0, width)),
+                new Projection(changes.relation(), selectTableColumns(changes)),
                 assigned.keySet(),
-                replaceSortColumns(returningOrder, changes.columns().stream().skip(2L * width)));
+                replaceSortColumns(returningOrder, changes.columns().stream().skip(2L * getProposedWidth())));
     }
 
     private Expression bindWhere(Projection joined) {
@@ -385,15 +387,16 @@ final class ConflictBinder {
 
     private List<Column> getExistingColumns(Projection joined) {
         return joined.columns()
-                .subList(table.columns().size(), 2 * table.columns().size());
+                .subList(
+                        getProposedWidth(), getProposedWidth() + table.columns().size());
     }
 
-    private Expression createOldRow(List<Column> existing) {
+    private Expression createOldRow(List<? extends Expression> existing) {
         return new Expression.Case(List.of(createIsNew(existing)), List.of(NO_ROW), BoundWrite.createRow(existing));
     }
 
-    private Expression createIsNew(List<Column> existing) {
-        return new Expression.IsNull(existing.get(keys.getFirst().getFirst()));
+    private Expression createIsNew(List<? extends Expression> existing) {
+        return new Expression.IsNull(existing.get(table.primaryKey().getFirst()));
     }
 
     /** {@code columns} are those of the proposed row followed by those of the existing one. */
@@ -402,7 +405,7 @@ final class ConflictBinder {
         return target.createBinder(
                 clauseName,
                 Scope.combineFields(
-                        target.createFields(columns.subList(width, 2 * width)),
+                        target.createFields(columns.subList(getProposedWidth(), getProposedWidth() + width)),
                         Scope.createFields("excluded", table, columns.subList(0, width))));
     }
 

@@ -16,6 +16,7 @@ import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class Guards {
                 Relations.mapColumns(columns, column -> ColumnSets.substituteColumns(column, renaming)));
     }
 
-    /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}. */
+    /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}, or an expression of an index fails for it. */
     public static Expression checkConstraints(
             TableDefinition table, List<? extends Expression> row, IntStream positions, Expression value) {
         List<Expression> violations = new ArrayList<>();
@@ -92,6 +93,23 @@ public final class Guards {
                             null,
                             value.type()));
                 });
+        for (TableDefinition.Index index : table.listEvaluatedIndexes()) {
+            Expression test = evaluateIndex(index);
+            if (LinearPlan.canFailForAnyRow(test)) {
+                violations.add(Expressions.substituteColumns(test, List.copyOf(row)));
+                errors.add(new Constant(null, value.type()));
+            }
+        }
         return violations.isEmpty() ? value : new Expression.Case(violations, errors, value);
+    }
+
+    /** Returns a condition that is never true, and fails for the rows whose entry in {@code index} cannot be computed. */
+    public static Expression evaluateIndex(TableDefinition.Index index) {
+        Expression keys = index.isComputed()
+                ? new Expression.IsNull(BoundWrite.createRow(index.listComputedKeys()))
+                : Expressions.FALSE;
+        return index.predicate() == null
+                ? keys
+                : new Expression.Case(List.of(index.predicate()), List.of(keys), Expressions.FALSE);
     }
 }

@@ -79,7 +79,7 @@ final class InsertBinder {
         if (!(insert.onConflict() instanceof DataStatement.OnConflict conflict)) {
             return finishInsert(proposed);
         }
-        if (!conflict.columnNames().isEmpty() || conflict.constraintName() != null) {
+        if (!conflict.keys().isEmpty() || conflict.constraintName() != null) {
             target.requirePrivilege(Privilege.SELECT);
         }
         if (!conflict.assignments().isEmpty()) {

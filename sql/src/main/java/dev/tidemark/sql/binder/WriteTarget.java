@@ -72,6 +72,11 @@ final class WriteTarget {
         return table;
     }
 
+    /** Returns the name by which the statement refers to the table. */
+    String getName() {
+        return Objects.requireNonNullElse(node.alias(), table.name());
+    }
+
     boolean hasReturningClause() {
         return !node.returning().isEmpty();
     }
@@ -82,7 +87,7 @@ final class WriteTarget {
 
     List<Scope.Field> createFields(List<Column> row) {
         context.noteScan(new Relation.Scan(table, row));
-        return Scope.createFields(Objects.requireNonNullElse(node.alias(), table.name()), table, row);
+        return Scope.createFields(getName(), table, row);
     }
 
     ExpressionBinder createBinder(String clauseName, List<Scope.Field> fields) {

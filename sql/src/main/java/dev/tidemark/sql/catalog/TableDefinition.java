@@ -12,6 +12,7 @@ import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.LinearPlan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -65,7 +66,8 @@ public record TableDefinition(
     /**
      * An ordered index that each replica derives from its own rows.
      *
-     * @param otherColumns the columns that its INCLUDE and WHERE clauses name, or null for none; dropping one drops the index
+     * @param columns empty if it {@linkplain #isComputed is computed}
+     * @param otherColumns the columns that its expressions and its INCLUDE and WHERE clauses name, or null for none; dropping one drops the index
      * @param keys the declared order, or empty if it is {@code columns} ascending. Entries are stored ascending either way,
      *     and a replica reads them in any combination of directions.
      * @param predicate its WHERE clause. It is TRUE in the result of {@link #selectIndexes}.
@@ -90,6 +92,25 @@ public record TableDefinition(
             return LinearPlan.listSafeConjuncts(predicate);
         }
 
+        /** Returns whether one of its {@code keys} is an expression. Only an {@link AccessPath.Computed} reads it then. */
+        public boolean isComputed() {
+            return columns.isEmpty() && !keys.isEmpty();
+        }
+
+        /** Returns the keys of a computed index, and otherwise none. */
+        public List<Expression> listComputedKeys() {
+            return isComputed() ? AggregateCall.getSortKeys(keys) : List.of();
+        }
+
+        /** Returns the columns on which the entry of a row depends. */
+        public BitSet collectInputColumns() {
+            BitSet inputs = new BitSet();
+            columns.forEach(inputs::set);
+            Stream.concat(listComputedKeys().stream(), listConditions().stream())
+                    .forEach(expression -> inputs.or(Expressions.collectColumns(expression)));
+            return inputs;
+        }
+
         public boolean isPartial() {
             return !listConditions().isEmpty();
         }
@@ -110,6 +131,10 @@ public record TableDefinition(
             return new Index(newId, name, columns, otherColumns, keys, predicate);
         }
 
+        public Index withName(String newName) {
+            return new Index(id, newName, columns, otherColumns, keys, predicate);
+        }
+
         public Index withPredicate(@Nullable Expression newPredicate) {
             return new Index(id, name, columns, otherColumns, keys, newPredicate);
         }
@@ -127,11 +152,67 @@ public record TableDefinition(
         }
     }
 
-    /** A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}. It is {@code primary} if it was added to an existing table as its PRIMARY KEY, and {@code indexOnly} if CREATE UNIQUE INDEX added it. */
+    /**
+     * A constraint whose keys are stored in the {@link TableKind#UNIQUE_KEYS} table {@code keyTableId}.
+     *
+     * @param columns empty if it {@linkplain #isComputed is computed}
+     * @param primary whether it was added to an existing table as its PRIMARY KEY
+     * @param indexOnly whether CREATE UNIQUE INDEX added it
+     * @param keys those of a partial index or of one on expressions, and otherwise empty
+     * @param predicate selects the rows that have a key; null for all
+     */
     public record UniqueConstraint(
-            String name, List<Integer> columns, int keyTableId, boolean primary, boolean indexOnly) {
+            String name,
+            List<Integer> columns,
+            int keyTableId,
+            boolean primary,
+            boolean indexOnly,
+            @Since(ClusterVersion.V0_5) List<Expression> keys,
+            @Since(ClusterVersion.V0_5) @Nullable Expression predicate) {
+        public UniqueConstraint {
+            keys = Objects.requireNonNullElse(keys, List.of());
+        }
+
+        public UniqueConstraint(
+                String name, List<Integer> columns, int keyTableId, boolean primary, boolean indexOnly) {
+            this(name, columns, keyTableId, primary, indexOnly, List.of(), null);
+        }
+
         public UniqueConstraint(String name, List<Integer> columns, int keyTableId) {
             this(name, columns, keyTableId, false, false);
+        }
+
+        /** Returns whether the key of a row is more than some of its columns. No foreign key and no plan relies on such a constraint. */
+        public boolean isComputed() {
+            return !keys.isEmpty();
+        }
+
+        /** Returns the key of {@code row}. It has a NULL, and so conflicts with none, unless the row satisfies the predicate. */
+        public List<Expression> listKeyValues(List<? extends Expression> row) {
+            List<Expression> values = List.copyOf(row);
+            if (!isComputed()) {
+                return columns.stream().map(values::get).toList();
+            }
+            return keys.stream()
+                    .map(key -> Expressions.substituteColumns(Expressions.applyIf(predicate, key), values))
+                    .toList();
+        }
+
+        public UniqueConstraint withStorage(String newName, int newKeyTableId) {
+            return new UniqueConstraint(newName, columns, newKeyTableId, primary, indexOnly, keys, predicate);
+        }
+
+        /** Returns it with the keys and the predicate of {@code index}, whose table has columns of {@code types}. */
+        public UniqueConstraint withKeysOf(Index index, List<SqlType> types) {
+            if (!index.isComputed() && index.predicate() == null) {
+                return new UniqueConstraint(name, index.columns(), keyTableId, primary, indexOnly);
+            }
+            List<Expression> newKeys = index.isComputed()
+                    ? index.listComputedKeys()
+                    : index.columns().stream()
+                            .map(LinearPlan.createColumns(types)::get)
+                            .toList();
+            return new UniqueConstraint(name, List.of(), keyTableId, primary, indexOnly, newKeys, index.predicate());
         }
     }
 
@@ -162,8 +243,29 @@ public record TableDefinition(
                         .toList());
     }
 
+    /** Returns the indexes on columns that hold all rows. */
     public List<Index> listCompleteIndexes() {
-        return indexes.stream().filter(index -> !index.isPartial()).toList();
+        return indexes.stream()
+                .filter(index -> !index.isPartial() && !index.isComputed())
+                .toList();
+    }
+
+    /** Returns the indexes on expressions that hold all rows. */
+    public List<Index> listComputedIndexes() {
+        return indexes.stream()
+                .filter(index -> index.isComputed() && !index.isPartial())
+                .toList();
+    }
+
+    /** Returns the indexes whose expressions every row must be able to evaluate: the computed and the unique partial ones. */
+    public List<Index> listEvaluatedIndexes() {
+        return indexes.stream()
+                .filter(index -> index.isComputed()
+                        || (index.predicate() != null
+                                && uniqueConstraints.stream()
+                                        .anyMatch(
+                                                constraint -> constraint.name().equals(index.name()))))
+                .toList();
     }
 
     /** Returns the columns of the primary key, and then those of each of {@link #listCompleteIndexes}. */
@@ -210,7 +312,9 @@ public record TableDefinition(
     /** Returns whether no two rows have the same values, none of them NULL, in {@code keyColumns}. */
     public boolean isUniqueKey(List<Integer> keyColumns) {
         return (!primaryKey.isEmpty() && keyColumns.containsAll(primaryKey))
-                || uniqueConstraints.stream().anyMatch(constraint -> keyColumns.containsAll(constraint.columns()));
+                || uniqueConstraints.stream()
+                        .anyMatch(
+                                constraint -> !constraint.isComputed() && keyColumns.containsAll(constraint.columns()));
     }
 
     public Bytes encodePrimaryKey(Row row) {

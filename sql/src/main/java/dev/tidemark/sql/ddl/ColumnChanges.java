@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.ColumnDefaults;
+import dev.tidemark.sql.binder.Guards;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ColumnDefinition.DefaultRounding;
@@ -76,14 +77,15 @@ final class ColumnChanges {
 
     /** Returns whether the values and the constraints of the column at {@code position} are valid under {@code change} as they are stored. */
     static boolean keepsStoredValues(TableDefinition table, int position, Definition.SetType change) {
-        // The arithmetic of a check would keep the range of the old type.
+        // The arithmetic of a check or an index would keep the range of the old type.
         return onlyCasts(change)
                 && isWidening(table.columns().get(position).type(), change.type())
                 && !(isInteger(change.type())
-                        && table.checks().stream()
-                                .anyMatch(check -> Expressions.collectColumns(check.predicate())
-                                                .get(position)
-                                        && LinearPlan.canFail(check.predicate())));
+                        && Stream.concat(
+                                        table.checks().stream().map(TableDefinition.CheckConstraint::predicate),
+                                        table.listEvaluatedIndexes().stream().map(Guards::evaluateIndex))
+                                .anyMatch(test ->
+                                        Expressions.collectColumns(test).get(position) && LinearPlan.canFail(test)));
     }
 
     /** Returns whether the USING clause of {@code change}, if any, is at most a cast of its column. */

@@ -246,8 +246,8 @@ public final class DdlPlanner {
     }
 
     private DdlPlan planCreateIndex(Definition.CreateIndex create) {
-        DdlPlan onTable =
-                planTableChange(create.table(), false, create.unique(), (table, _) -> table.createIndex(create));
+        DdlPlan onTable = planTableChange(
+                create.table(), false, create.unique(), (table, context) -> table.createIndex(create, context));
         if (create.unique()) {
             return onTable;
         }

@@ -4,6 +4,9 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.function.ExpressionPrinter;
+import dev.tidemark.sql.plan.LinearPlan;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -68,18 +71,25 @@ final class PendingTables {
         }
     }
 
-    /** Returns the key table of the unique constraint {@code name} on {@code columns} of {@code table}. */
-    static TableDefinition createKeyTable(int id, TableDefinition table, String name, List<Integer> columns) {
+    /** Returns the key table of {@code constraint}, which belongs to {@code table}. Errors show the names of its columns. */
+    static TableDefinition createKeyTable(TableDefinition table, TableDefinition.UniqueConstraint constraint) {
+        List<Expression> keys = constraint.isComputed()
+                ? constraint.keys()
+                : constraint.listKeyValues(LinearPlan.createColumns(table.getColumnTypes()));
         return TableDefinition.create(
-                id,
-                KEY_TABLE_PREFIX + table.id() + "_" + name,
+                constraint.keyTableId(),
+                KEY_TABLE_PREFIX + table.id() + "_" + constraint.name(),
                 TableKind.UNIQUE_KEYS,
-                columns.stream()
-                        .map(table.columns()::get)
-                        .map(column -> ColumnDefinition.of(column.name(), column.type()))
+                keys.stream()
+                        .map(key -> ColumnDefinition.of(
+                                ExpressionPrinter.printIndexKey(
+                                        key,
+                                        position ->
+                                                table.columns().get(position).name()),
+                                key.type()))
                         .toList(),
-                IntStream.range(0, columns.size()).boxed().toList(),
-                name);
+                IntStream.range(0, keys.size()).boxed().toList(),
+                constraint.name());
     }
 
     /** Returns a first step's result: {@code catalog} with only the table {@code pending} added.  */

@@ -64,11 +64,8 @@ final class Renames {
         for (int index = 0; index < constraints.size(); index++) {
             TableDefinition.UniqueConstraint old = constraints.get(index);
             if (old.name().equals(oldName)) {
-                constraints.set(
-                        index,
-                        new TableDefinition.UniqueConstraint(
-                                newName, old.columns(), old.keyTableId(), old.primary(), old.indexOnly()));
-                catalog.putTable(PendingTables.createKeyTable(old.keyTableId(), table, newName, old.columns()));
+                constraints.set(index, old.withStorage(newName, old.keyTableId()));
+                catalog.putTable(PendingTables.createKeyTable(table, constraints.get(index)));
             }
         }
         return table.withStorage(
@@ -82,15 +79,7 @@ final class Renames {
     private static List<TableDefinition.Index> renameAmong(
             List<TableDefinition.Index> indexes, String oldName, String newName) {
         return indexes.stream()
-                .map(index -> index.name().equals(oldName)
-                        ? new TableDefinition.Index(
-                                index.id(),
-                                newName,
-                                index.columns(),
-                                index.otherColumns(),
-                                index.keys(),
-                                index.predicate())
-                        : index)
+                .map(index -> index.name().equals(oldName) ? index.withName(newName) : index)
                 .toList();
     }
 

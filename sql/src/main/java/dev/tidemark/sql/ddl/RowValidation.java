@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.BoundWrite;
+import dev.tidemark.sql.binder.Guards;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -16,6 +17,7 @@ import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
@@ -39,6 +41,15 @@ final class RowValidation {
     void addViolation(Expression violation, SqlError error) {
         violations.add(violation);
         errors.add(new Expression.Raise(error, null, SqlType.BOOLEAN));
+    }
+
+    /** Requires that the expressions of {@code index} fail for no row. */
+    void addIndex(TableDefinition.Index index) {
+        Expression test = Guards.evaluateIndex(index);
+        if (LinearPlan.canFailForAnyRow(test)) {
+            violations.add(test);
+            errors.add(Expressions.FALSE);
+        }
     }
 
     void addUniqueConstraint(TableDefinition.UniqueConstraint constraint) {
@@ -112,9 +123,7 @@ final class RowValidation {
         PlanningContext planning = new PlanningContext();
         Relation.Scan scan = planning.createScan(original);
         List<Expression> row = listValues(scan, changed);
-        List<Expression> key = unique == null
-                ? List.of()
-                : unique.columns().stream().map(row::get).toList();
+        List<Expression> key = unique == null ? List.of() : unique.listKeyValues(row);
         Expression hasKey = unique == null
                 ? Expressions.FALSE
                 : Expressions.combineConjuncts(Relations.mapAll(key, Predicates::createIsNotNull));

@@ -41,6 +41,10 @@ public final class StoredLiterals {
         return new StoredLiterals(context).resolvePlan(plan);
     }
 
+    static Expression resolveLiterals(Expression expression, StatementContext context) {
+        return new StoredLiterals(context).resolveExpression(expression);
+    }
+
     private TableDefinition resolveTable(TableDefinition table) {
         return table.withColumns(table.columns().stream()
                         .map(column -> column.defaultValue() == null

@@ -179,16 +179,18 @@ final class TableEditor {
         }
     }
 
-    void createIndex(Definition.CreateIndex create) {
-        List<Integer> columns = resolveKey(Relations.removeDuplicates(create.listColumnNames()));
-        IndexOptions options = IndexOptions.bindOptions(create, table, binder);
+    void createIndex(Definition.CreateIndex create, StatementContext context) {
+        TableDefinition.Index index = IndexOptions.bindIndex(create, table, binder, context);
         if (create.name() == null || catalog.checkNewName(create.name(), create.ifNotExists())) {
-            String name = chooseIndexName(
-                    create.name(), Relations.concat(create.listColumnNames(), create.includedNames()), "idx");
+            String name = chooseIndexName(create.name(), IndexOptions.listKeyNames(create), "idx");
             if (create.unique()) {
-                addUniqueConstraint(name, columns, false, true);
+                addUniqueConstraint(new TableDefinition.UniqueConstraint(name, List.of(), 0, false, true)
+                        .withKeysOf(index, table.getColumnTypes()));
             }
-            addIndex(options.createIndex(catalog.allocateId(), name, columns));
+            if (create.unique() || index.isComputed()) {
+                validation.addIndex(index);
+            }
+            addIndex(index.withId(catalog.allocateId()).withName(name));
         }
     }
 
@@ -502,7 +504,8 @@ final class TableEditor {
     }
 
     private void addKey(String name, List<Integer> columns, boolean primary) {
-        addUniqueConstraint(name, columns, primary, false);
+        addUniqueConstraint(
+                new TableDefinition.UniqueConstraint(checkConstraintName(name), columns, 0, primary, false));
         addIndex(new TableDefinition.Index(catalog.allocateId(), name, columns));
     }
 
@@ -511,21 +514,23 @@ final class TableEditor {
     }
 
     /** Uses the pending key table for these columns if an earlier step has added one. */
-    private void addUniqueConstraint(String name, List<Integer> columns, boolean primary, boolean indexOnly) {
-        TableDefinition keyTable = PendingTables.findOrAdd(
-                catalog, PendingTables.createKeyTable(0, table, indexOnly ? name : checkConstraintName(name), columns));
-        TableDefinition.UniqueConstraint constraint =
-                new TableDefinition.UniqueConstraint(name, columns, keyTable.id(), primary, indexOnly);
+    private void addUniqueConstraint(TableDefinition.UniqueConstraint template) {
+        TableDefinition keyTable = PendingTables.findOrAdd(catalog, PendingTables.createKeyTable(table, template));
+        TableDefinition.UniqueConstraint constraint = template.withStorage(template.name(), keyTable.id());
         updateTable(table.withUniqueConstraints(Relations.concat(table.uniqueConstraints(), List.of(constraint))));
         validation.addUniqueConstraint(constraint);
     }
 
     private List<Integer> resolveKey(List<String> columnNames) {
-        if (columnNames.size() > MAX_KEY_COLUMN_COUNT) {
+        checkKeyWidth(columnNames.size());
+        return RelationNames.getColumns(table, columnNames);
+    }
+
+    static void checkKeyWidth(int columnCount) {
+        if (columnCount > MAX_KEY_COLUMN_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEY_COLUMN_COUNT + " columns in an index");
         }
-        return RelationNames.getColumns(table, columnNames);
     }
 
     private String chooseIndexName(@Nullable String name, List<String> columnNames, String suffix) {

@@ -131,11 +131,9 @@ record TableReplacement(
         List<TableDefinition> keyTables = new ArrayList<>();
         List<TableDefinition.UniqueConstraint> constraints = new ArrayList<>();
         for (TableDefinition.UniqueConstraint old : changed.uniqueConstraints()) {
-            int keyTableId = id + 1 + keyTables.size();
+            constraints.add(old.withStorage(old.name(), id + 1 + keyTables.size()));
             keyTables.add(PendingTables.createKeyTable(
-                    keyTableId, changed.withStorage(id, changed.primaryKey(), ""), old.name(), old.columns()));
-            constraints.add(new TableDefinition.UniqueConstraint(
-                    old.name(), old.columns(), keyTableId, old.primary(), old.indexOnly()));
+                    changed.withStorage(id, changed.primaryKey(), ""), constraints.getLast()));
         }
         List<ColumnDefinition> columns = changed.columns().stream()
                 .map(column -> column.hidden()

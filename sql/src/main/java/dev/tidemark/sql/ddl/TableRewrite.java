@@ -31,11 +31,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Collects the changes of one ALTER TABLE that stored rows cannot follow, and plans the copy of those rows into a new table. */
@@ -131,29 +133,52 @@ final class TableRewrite {
         columns.set(position, convertDefault(table, column, type).withType(type));
         TableDefinition converted = table.withColumns(columns);
         UnaryOperator<Expression> rebinder =
-                predicate -> Expressions.collectColumns(predicate).get(position)
-                        ? rebindPredicate(predicate, table, converted, binder)
-                        : predicate;
-        return converted
+                predicate -> rebindExpression(predicate, position, table, converted, binder::bindCheck);
+        UnaryOperator<Expression> keyRebinder =
+                key -> rebindExpression(key, position, table, converted, binder::bindIndexKey);
+        Map<String, TableDefinition.Index> indexes = new LinkedHashMap<>();
+        table.indexes()
+                .forEach(index ->
+                        indexes.put(index.name(), IndexOptions.convertIndex(index, converted, keyRebinder, rebinder)));
+        TableDefinition result = converted
                 .withChecks(table.checks().stream()
                         .map(check ->
                                 new TableDefinition.CheckConstraint(check.name(), rebinder.apply(check.predicate())))
                         .toList())
-                .withIndexes(table.indexes().stream()
-                        .map(index -> IndexOptions.convertIndex(index, converted, rebinder))
+                .withIndexes(List.copyOf(indexes.values()))
+                .withUniqueConstraints(table.uniqueConstraints().stream()
+                        .map(constraint -> constraint.isComputed()
+                                ? constraint.withKeysOf(
+                                        Objects.requireNonNull(indexes.get(constraint.name())),
+                                        converted.getColumnTypes())
+                                : constraint)
                         .toList());
+        result.listEvaluatedIndexes().forEach(IndexOptions::checkExpressions);
+        return result;
     }
 
-    /** The catalog has no text of {@code predicate}, so its printed form serves, if that means the same for {@code table}. */
-    private static Expression rebindPredicate(
-            Expression predicate, TableDefinition table, TableDefinition converted, Binder binder) {
+    /**
+     * Binds {@code expression} for {@code converted} if it reads the column at {@code position}. The catalog has no text of it, so its
+     * printed form serves, if that means the same for {@code table}.
+     */
+    private static Expression rebindExpression(
+            Expression expression,
+            int position,
+            TableDefinition table,
+            TableDefinition converted,
+            BiFunction<ExpressionNode, TableDefinition, Expression> binder) {
+        if (!Expressions.collectColumns(expression).get(position)) {
+            return expression;
+        }
         String text = ExpressionPrinter.printExpression(
-                predicate,
-                position -> Texts.quoteIdentifier(table.columns().get(position).name()));
+                expression,
+                index -> Texts.quoteIdentifier(table.columns().get(index).name()));
         ExpressionNode node;
         try {
             node = StatementParser.parseExpression(text);
-            node = Predicates.normalize(binder.bindCheck(node, table)).equals(Predicates.normalize(predicate))
+            Expression rebound = binder.apply(node, table);
+            node = Expressions.isSameTest(rebound, expression)
+                            || Predicates.normalize(rebound).equals(Predicates.normalize(expression))
                     ? node
                     : null;
         } catch (SqlException e) {
@@ -161,12 +186,12 @@ final class TableRewrite {
             node = null;
         }
         if (node == null) {
-            throw SqlException.createUnsupported("converting a column of the predicate " + text)
+            throw SqlException.createUnsupported("converting a column of the expression " + text)
                     .getError()
                     .withHint("Drop its constraint or index first, and add it afterwards.")
                     .toException();
         }
-        return binder.bindCheck(node, converted);
+        return binder.apply(node, converted);
     }
 
     private static ColumnDefinition convertDefault(TableDefinition table, ColumnDefinition column, SqlType type) {

@@ -19,6 +19,8 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -110,7 +112,14 @@ public final class ViewEditor {
     }
 
     static void createIndex(CatalogEditor editor, ViewDefinition view, Definition.CreateIndex create) {
-        List<String> columnNames = Relations.concat(create.listColumnNames(), create.includedNames());
+        List<String> keyNames = new ArrayList<>();
+        for (Definition.IndexKey key : create.keys()) {
+            if (!(key.value() instanceof ExpressionNode.ColumnReference column)) {
+                throw SqlException.createUnsupported("an index on an expression of a materialized view");
+            }
+            keyNames.add(column.name());
+        }
+        List<String> columnNames = Relations.concat(keyNames, create.includedNames());
         for (String columnName : columnNames) {
             if (!view.columnNames().contains(columnName)) {
                 throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
@@ -121,7 +130,7 @@ public final class ViewEditor {
             TableDefinition.Index index = new TableDefinition.Index(
                     editor.allocateId(),
                     name,
-                    create.listColumnNames().stream()
+                    keyNames.stream()
                             .distinct()
                             .map(view.columnNames()::indexOf)
                             .toList());

@@ -118,6 +118,12 @@ public final class PlanPrinter {
                 describeSource("System scan on " + scan.plan().name(), scan.plan());
             case PhysicalPlan.Constant constant -> describePlan(constant.input());
             case PhysicalPlan.Scan scan -> ScanPrinter.describeRead(scan.read(), List.of());
+            case PhysicalPlan.ComputedLookup lookup ->
+                ScanPrinter.describeComputedRead(
+                        lookup.read(),
+                        "Join lookup",
+                        lookup.keys(),
+                        lookup.keyRead().path());
             case PhysicalPlan.ColumnScan scan -> describePlan(scan.wholeRows());
             case PhysicalPlan.CountedScan scan ->
                 describeProject(
@@ -143,16 +149,7 @@ public final class PlanPrinter {
                         : describeAggregate(
                                 scan.aggregate(), rows.withDetail("Replicas: partial aggregates of the first groups"));
             }
-            case PhysicalPlan.LateralTopRows lateral -> {
-                ExplainNode left = describePlan(lateral.left());
-                ExplainNode right =
-                        ScanPrinter.describeLateralRead(lateral.access()).withDetail(FIRST_ROWS);
-                yield new ExplainNode(
-                        "Lateral join",
-                        List.of(),
-                        List.of(left, right),
-                        Relations.concat(left.columnNames(), right.columnNames()));
-            }
+            case PhysicalPlan.LateralTopRows lateral -> describeLateralJoin(lateral);
             case PhysicalPlan.ViewRead read -> describeViewRead(read);
             case PhysicalPlan.ViewPage page ->
                 ExplainNode.of(
@@ -191,6 +188,16 @@ public final class PlanPrinter {
                                 .withDetail("Replicas: partial aggregates"));
             case PhysicalPlan.ResumableGroups groups -> describePlan(groups.stateful());
         };
+    }
+
+    private ExplainNode describeLateralJoin(PhysicalPlan.LateralTopRows lateral) {
+        ExplainNode left = describePlan(lateral.left());
+        ExplainNode right = ScanPrinter.describeLateralRead(lateral.access()).withDetail(FIRST_ROWS);
+        return new ExplainNode(
+                "Lateral join",
+                List.of(),
+                List.of(left, right),
+                Relations.concat(left.columnNames(), right.columnNames()));
     }
 
     private ExplainNode describeSource(String title, Plan source) {

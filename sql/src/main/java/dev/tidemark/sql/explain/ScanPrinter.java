@@ -9,6 +9,7 @@ import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.optimizer.LateralAccess;
 import dev.tidemark.sql.physical.TableRead;
@@ -25,6 +26,11 @@ final class ScanPrinter {
 
     /** {@code order} is that in which the read stops early if an index provides it; empty if it reads all its rows. */
     static ExplainNode describeRead(TableRead read, List<SortKey> order) {
+        if (read.path() instanceof AccessPath.Computed(List<Expression> keys, AccessPath keyPath)
+                && read.keyColumns().isEmpty()) {
+            boolean isLookup = keyPath.getColumns().equals(keyPath.getEqualityColumns());
+            return describeComputedRead(read, isLookup ? "Key lookup" : "Range scan", keys, keyPath);
+        }
         List<String> details = formatAccessPath(read.path(), listNames(read), List.of());
         List<Integer> orderedColumns = order.isEmpty() ? List.of() : read.findOrderedColumns(order);
         if (!read.keyColumns().isEmpty()) {
@@ -37,6 +43,21 @@ final class ScanPrinter {
         List<Integer> columns = read.path().getColumns();
         return createNode(
                 read, columns.equals(read.path().getEqualityColumns()) ? "Key lookup" : "Range scan", columns, details);
+    }
+
+    static ExplainNode describeComputedRead(TableRead read, String method, List<Expression> keys, AccessPath keyPath) {
+        String indexName = read.table().listComputedIndexes().stream()
+                .filter(index -> index.listComputedKeys().equals(keys))
+                .map(TableDefinition.Index::name)
+                .findFirst()
+                .orElse("no index");
+        List<String> keyNames =
+                Lists.transform(keys, key -> ExpressionPrinter.printIndexKey(key, listNames(read)::get));
+        return describeRows(
+                read,
+                method + " on " + read.table().name() + " using " + indexName,
+                formatAccessPath(keyPath, keyNames, List.of()),
+                List.of());
     }
 
     static ExplainNode describeLateralRead(LateralAccess access) {
@@ -111,7 +132,7 @@ final class ScanPrinter {
     private static List<String> formatAccessPath(AccessPath path, List<String> names, List<String> operandNames) {
         List<String> keyNames = Lists.transform(path.getColumns(), names::get);
         return switch (path) {
-            case AccessPath.Full _ -> List.of();
+            case AccessPath.Full _, AccessPath.Computed _ -> List.of();
             case AccessPath.Range range
             when range.isUnbounded() ->
                 keyNames.size() == 1

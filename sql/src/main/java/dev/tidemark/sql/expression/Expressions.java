@@ -156,6 +156,13 @@ public final class Expressions {
         };
     }
 
+    /** Returns {@code value} if {@code condition} is absent or true, and otherwise NULL without evaluating it. */
+    public static Expression applyIf(@Nullable Expression condition, Expression value) {
+        return condition == null
+                ? value
+                : new Expression.Case(List.of(condition), List.of(value), new Expression.Constant(null, value.type()));
+    }
+
     /** Removes the outer casts that do not change the value, such as that from integer to bigint. */
     public static Expression stripRelabeling(Expression expression) {
         return expression instanceof Expression.Call call && call.function().equals(Intrinsics.RELABEL)

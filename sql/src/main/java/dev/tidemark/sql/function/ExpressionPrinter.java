@@ -27,6 +27,18 @@ public final class ExpressionPrinter {
         return new ExpressionPrinter(columnNames).printNode(expression);
     }
 
+    /** As {@link #printExpression}, with the parentheses that CREATE INDEX requires around a key other than a column or a call. */
+    public static String printIndexKey(Expression key, IntFunction<String> columnNames) {
+        String text = printExpression(key, columnNames);
+        boolean isBare = key instanceof Expression.Column
+                || key instanceof Expression.Coalesce
+                || (key instanceof Expression.Call call
+                        && !isOperator(call)
+                        && !isImplicitCast(call)
+                        && !Casts.isCast(call));
+        return isBare ? text : "(" + text + ")";
+    }
+
     private String printNode(Expression node) {
         return switch (node) {
             case Expression.Column column -> columnNames.apply(column.index());

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Predicates;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ final class AccessPathSelector {
 
     /** The position of the column in whose order the statement needs only the first rows, or -1. */
     private final int orderPosition;
+
+    /** Numbers the expressions that candidates restrict. */
+    private final Map<Expression, Integer> computedKeys = new HashMap<>();
 
     /**
      * The read of one key.
@@ -125,10 +130,50 @@ final class AccessPathSelector {
                 && !ColumnSets.readsNoColumn(or)
                 && or.operands().stream()
                         .allMatch(operand -> ColumnSets.readsNoColumn(operand)
+                                || hasComputedPath(Expressions.splitConjuncts(operand))
                                 || !(new AccessPathSelector(scan)
                                                 .selectRead(Expressions.splitConjuncts(operand))
                                                 .path()
                                         instanceof AccessPath.Full));
+    }
+
+    private boolean hasComputedPath(List<Expression> predicates) {
+        return !listComputedCandidates(predicates).isEmpty();
+    }
+
+    /** A stored plan uses no computed index, and neither does a path that depends on the rows of a join. */
+    private List<Candidate> listComputedCandidates(List<Expression> predicates) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (TableDefinition.Index index :
+                statistics.isEnabled() ? table.listComputedIndexes() : List.<TableDefinition.Index>of()) {
+            for (Read read : new ComputedIndex(index, scan.columns()).matchReads(predicates)) {
+                AccessPath.Computed path = (AccessPath.Computed) read.path();
+                Set<Integer> restrictedColumns = new HashSet<>(index.listSatisfiedColumns());
+                for (int position : path.keyPath().getColumns()) {
+                    Expression key = path.keys().get(position);
+                    // A negative number stands for an expression, which no restriction of a column replaces.
+                    restrictedColumns.add(
+                            key instanceof Column column
+                                    ? column.index()
+                                    : -1 - computedKeys.computeIfAbsent(key, _ -> computedKeys.size()));
+                }
+                candidates.add(new Candidate(read, restrictedColumns));
+            }
+        }
+        return candidates;
+    }
+
+    private BitSet collectColumnIds(Set<Integer> restrictedColumns) {
+        BitSet ids = ColumnSets.collectIds(scan.getColumns(
+                restrictedColumns.stream().filter(position -> position >= 0).toList()));
+        computedKeys.forEach((key, number) -> {
+            if (restrictedColumns.contains(-1 - number)) {
+                Expressions.collectColumns(key).stream()
+                        .forEach(
+                                position -> ids.set(scan.columns().get(position).index()));
+            }
+        });
+        return ids;
     }
 
     static double sumRowCounts(List<Read> reads) {
@@ -260,6 +305,7 @@ final class AccessPathSelector {
             }
             reads.forEach(read -> candidates.add(createCandidate(read, key, keyOrder, conditionColumns, matcher)));
         }
+        candidates.addAll(listComputedCandidates(predicates));
         if (statistics.isEnabled()
                 && candidates.stream()
                         .allMatch(candidate ->
@@ -324,7 +370,7 @@ final class AccessPathSelector {
         if (candidate.restrictedColumns().isEmpty()) {
             return candidate.withRead(read.withRowCount(tableRowCount));
         }
-        BitSet restrictedIds = ColumnSets.collectIds(scan.getColumns(List.copyOf(candidate.restrictedColumns())));
+        BitSet restrictedIds = collectColumnIds(candidate.restrictedColumns());
         Double rowCount = statistics.findCount(
                 new Probe.RowCount(table.id(), read.path(), createProbeFilter(read, restrictedIds)));
         return candidate.withRead(
@@ -343,7 +389,7 @@ final class AccessPathSelector {
                 countedColumns.addAll(candidate.restrictedColumns());
             }
         }
-        BitSet countedIds = ColumnSets.collectIds(scan.getColumns(List.copyOf(countedColumns)));
+        BitSet countedIds = collectColumnIds(countedColumns);
         boolean hasOtherPredicates =
                 predicates.stream().anyMatch(predicate -> !ColumnSets.readsOnly(predicate, countedIds));
         return Math.max(1, hasOtherPredicates ? matchCount * CostModel.FILTER_SELECTIVITY : matchCount);

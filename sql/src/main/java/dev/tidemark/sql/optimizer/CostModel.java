@@ -186,6 +186,15 @@ final class CostModel {
                 join.conditions().stream().anyMatch(condition -> EquiCondition.match(condition, rightIds) != null);
         double rowsPerLookup = estimateRowsPerLookup(
                 join.right(), RelationProperties.findEquatedColumns(join.right(), join.conditions()));
+        if (ScanSelection.match(join.right())
+                instanceof ScanSelection(Relation.Scan scan, List<Expression> predicates)) {
+            for (TableDefinition.Index index : scan.table().listComputedIndexes()) {
+                rowsPerLookup = Math.min(
+                        rowsPerLookup,
+                        new ComputedIndex(index, scan.columns())
+                                .estimateRowsPerLookup(join.conditions(), predicates, rightIds));
+            }
+        }
         if (!hasKeys
                 && JoinRanges.find(Expressions.combineConjuncts(join.conditions()), rightIds)
                         instanceof JoinRanges ranges

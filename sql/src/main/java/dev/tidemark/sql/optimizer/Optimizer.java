@@ -109,7 +109,9 @@ public final class Optimizer {
         }
         return switch (relation) {
             case Relation.Scan scan
-            when statistics.isEnabled() -> PartialIndexes.filterScan(scan, predicates, statistics);
+            when statistics.isEnabled() ->
+                PartialIndexes.filterScan(
+                        scan, ComputedIndex.restoreConstants(List.of(scan), predicates, statistics), statistics);
             case Relation.FlatMap flatMap -> {
                 BitSet definedIds = ColumnSets.collectIds(flatMap.columns());
                 yield pushIntoInputs(

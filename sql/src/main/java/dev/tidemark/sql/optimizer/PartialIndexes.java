@@ -19,8 +19,14 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Finds the partial indexes that hold all rows which a statement selects from a table. */
-final class PartialIndexes {
+public final class PartialIndexes {
     private PartialIndexes() {}
+
+    /** Returns true only if {@code condition}, the predicate of an index, holds wherever {@code predicate} does. */
+    public static boolean isImplied(Expression condition, Expression predicate) {
+        Expression normalized = Expressions.combineConjuncts(Predicates.normalize(predicate));
+        return ConstantFolder.foldConstants(deriveProof(normalized, condition)).equals(Expressions.TRUE);
+    }
 
     /**
      * Returns {@code scan}, filtered by {@code predicates} and by the conditions of those indexes. The conditions reject no
@@ -114,7 +120,7 @@ final class PartialIndexes {
     }
 
     /** Returns a test that {@code expression} is {@code pattern} with parameters in place of some constants. */
-    private static Expression deriveEquality(Expression expression, Expression pattern) {
+    static Expression deriveEquality(Expression expression, Expression pattern) {
         Expression left = Expressions.stripRelabeling(expression);
         Expression right = Expressions.stripRelabeling(pattern);
         if (right instanceof Expression.Constant) {

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.optimizer;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -24,9 +25,14 @@ final class PredicateRewriter {
 
     private final PlanningContext context;
     private final OptionalFilters optionalFilters;
+    private final Statistics statistics;
+
+    /** The scans so far of tables that have a computed index. Inputs are rewritten before the predicates that read them. */
+    private final List<Relation.Scan> indexedScans = new ArrayList<>();
 
     PredicateRewriter(PlanningContext context, Statistics statistics) {
         this.context = context;
+        this.statistics = statistics;
         this.optionalFilters = new OptionalFilters(statistics);
     }
 
@@ -41,12 +47,18 @@ final class PredicateRewriter {
             case Relation.Filter filter -> new Relation.Filter(filter.input(), resolveAll(filter.predicates()));
             case Relation.Join join ->
                 new Relation.Join(join.kind(), join.left(), join.right(), resolveAll(join.conditions()));
+            case Relation.Scan scan
+            when scan.table().indexes().stream().anyMatch(TableDefinition.Index::isComputed) -> {
+                indexedScans.add(scan);
+                yield scan;
+            }
             case Relation other -> other;
         };
     }
 
     private List<Expression> resolveAll(List<Expression> predicates) {
-        return Relations.mapAll(predicates, optionalFilters::resolvePredicate);
+        return ComputedIndex.restoreConstants(
+                indexedScans, Relations.mapAll(predicates, optionalFilters::resolvePredicate), statistics);
     }
 
     /** Turns {@code (a, b) IN (...)} into a semi join, which looks each row of the list up and tests no row against all of them. */

@@ -193,13 +193,24 @@ final class DataStatementBuilder {
     }
 
     private DataStatement.@Nullable OnConflict buildOnConflict(@Nullable OnConflictContext context) {
-        return context == null
-                ? null
-                : new DataStatement.OnConflict(
-                        Tokens.getNames(context.nameList()),
-                        Tokens.findName(context.identifier()),
-                        buildAssignments(context.assignment()),
-                        expressions.buildOptional(context.where()));
+        if (context == null) {
+            return null;
+        }
+        SqlParser.ConflictTargetContext target = context.conflictTarget();
+        List<SqlParser.IndexItemContext> items = target == null ? List.of() : target.indexItem();
+        if (items.stream().anyMatch(item -> item.ASC() != null || item.DESC() != null || item.NULLS() != null)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE, "a sort order is not allowed in ON CONFLICT clause");
+        }
+        return new DataStatement.OnConflict(
+                items.stream()
+                        .map(item -> DefinitionBuilder.buildIndexKey(item, expressions)
+                                .value())
+                        .toList(),
+                target == null ? null : expressions.buildOptional(target.where()),
+                Tokens.findName(context.identifier()),
+                buildAssignments(context.assignment()),
+                expressions.buildOptional(context.where()));
     }
 
     private List<DataStatement.Assignment> buildAssignments(List<AssignmentContext> contexts) {

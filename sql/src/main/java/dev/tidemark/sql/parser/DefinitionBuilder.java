@@ -39,6 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -271,34 +272,32 @@ final class DefinitionBuilder {
     }
 
     /** Directions, operator classes and storage parameters are dropped, because they affect no result. */
-    private Definition buildCreateIndex(CreateIndexContext context) {
-        if (context.UNIQUE() != null && context.where() != null) {
-            throw SqlException.createUnsupported("a unique partial index");
+    static Definition.IndexKey buildIndexKey(SqlParser.IndexItemContext item, ExpressionBuilder expressions) {
+        if (item.operatorClass != null
+                && !item.operatorClass.getText().matches("(?i)(text|varchar|bpchar)_(pattern_)?ops")) {
+            throw SqlException.createUnsupported("operator class \"" + item.operatorClass.getText() + "\"");
         }
+        boolean descending = item.DESC() != null;
+        return new Definition.IndexKey(
+                Objects.requireNonNull(removeCollation(expressions.buildExpression(item.expression()))),
+                descending,
+                item.NULLS() != null ? item.FIRST() != null : descending);
+    }
+
+    private Definition buildCreateIndex(CreateIndexContext context) {
+
         String method = Tokens.findName(context.method);
         if (method != null && !method.equals("btree") && !method.equals("hash")) {
             throw SqlException.createUnsupported("index method \"" + method + "\"");
-        }
-        List<Definition.IndexKey> keys = new ArrayList<>();
-        for (SqlParser.IndexItemContext item : context.indexItem()) {
-            if (item.operatorClass != null
-                    && !item.operatorClass.getText().matches("(?i)(text|varchar|bpchar)_(pattern_)?ops")) {
-                throw SqlException.createUnsupported("operator class \"" + item.operatorClass.getText() + "\"");
-            }
-            if (!(removeCollation(expressions.buildExpression(item.expression()))
-                    instanceof ExpressionNode.ColumnReference column)) {
-                throw SqlException.createUnsupported("an index on an expression");
-            }
-            boolean descending = item.DESC() != null;
-            keys.add(new Definition.IndexKey(
-                    column.name(), descending, item.NULLS() != null ? item.FIRST() != null : descending));
         }
         return new Definition.CreateIndex(
                 Tokens.findName(context.name),
                 Tokens.getQualifiedName(context.qualifiedName()),
                 context.UNIQUE() != null,
                 context.ifNotExists() != null,
-                keys,
+                context.indexItem().stream()
+                        .map(item -> buildIndexKey(item, expressions))
+                        .toList(),
                 Tokens.getNames(context.nameList()),
                 context.where() == null
                         ? null

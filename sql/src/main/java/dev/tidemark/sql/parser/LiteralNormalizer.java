@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces literals by parameters, so that statements that differ only in their literals share a plan. It needs only the lexer.
  *
- * <p>A literal stays if its value shapes the plan: in GROUP BY, ORDER BY, DISTINCT ON and LIMIT, and as a type modifier.
+ * <p>A literal stays if its value shapes the plan: in GROUP BY, ORDER BY, DISTINCT ON, LIMIT and the target of ON CONFLICT, and as a type modifier.
  */
 public final class LiteralNormalizer {
     /** A longer statement is unlikely to recur, and would only displace others from the plan cache. */
@@ -114,6 +114,7 @@ public final class LiteralNormalizer {
         // The depth at which the enclosing list of grouping or sort keys started.
         int keyListDepth = NO_DEPTH;
         boolean inTypeModifiers = false;
+        boolean inConflictTarget = false;
         for (int index = 0; index < tokens.size(); index++) {
             switch (tokens.get(index).getType()) {
                 case SqlLexer.OPEN, SqlLexer.OPEN_QUERY -> {
@@ -128,6 +129,9 @@ public final class LiteralNormalizer {
                     inTypeModifiers = false;
                     keyListDepth = depth-- == keyListDepth ? NO_DEPTH : keyListDepth;
                 }
+                case SqlLexer.CONFLICT ->
+                    inConflictTarget |= StatementSplitter.getType(tokens, index - 1) == SqlLexer.ON;
+                case SqlLexer.DO -> inConflictTarget = false;
                 case SqlLexer.BY -> keyListDepth = Math.min(keyListDepth, depth);
                 case SqlLexer.HAVING,
                         SqlLexer.LIMIT,
@@ -142,7 +146,10 @@ public final class LiteralNormalizer {
                 case SqlLexer.INTEGER, SqlLexer.DECIMAL, SqlLexer.STRING -> {
                     if (keyListDepth != NO_DEPTH) {
                         keyLiterals.add(tokens.get(index).getText());
-                    } else if (!inTypeModifiers && isOperand(tokens, index) && !isNegatedLongInteger(tokens, index)) {
+                    } else if (!inTypeModifiers
+                            && !inConflictTarget
+                            && isOperand(tokens, index)
+                            && !isNegatedLongInteger(tokens, index)) {
                         replaceable.set(index);
                     }
                 }

@@ -120,10 +120,7 @@ TABLESPACE VALID""".split(" "));
                     "^(ALTER|CREATE|DROP) (USER|ROLE).*\\n.*@(IN\\b|RENAME|ADMIN\\b|ROLE\\b|USER\\b|ALL\\b|, \\w)",
                     "this option of a user"),
             new Feature("^(VACUUM|ANALY[SZ]E).*\\n.*\\w @\\(", "a column list in VACUUM or ANALYZE"),
-            new Feature("^COPY.*\\n.*@(WHERE|USING)", "this clause of COPY"),
-            new Feature(
-                    "^(INSERT|WITH).*\\n.*(CONFLICT \\( (@\\(|\\w+ @[(\\w])|, \\w+ @\\( \\w+ \\))",
-                    "an expression or operator class as a conflict target"));
+            new Feature("^COPY.*\\n.*@(WHERE|USING)", "this clause of COPY"));
 
     private UnsupportedSyntax() {}
 

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.pgcatalog;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -73,15 +75,29 @@ record CatalogRelation(
             boolean isPrimary,
             List<AggregateCall.Ordering> keys,
             @Nullable String predicateText) {
+        /** Returns the text of the key at {@code position}. An expression is a hidden column that has its text as its name. */
+        String formatKey(int position) {
+            ColumnDefinition column = columns.get(position);
+            return column.hidden() ? column.name() : Texts.quoteIdentifier(column.name());
+        }
+
+        /** Returns the value of {@code pg_index.indexprs}. */
+        @Nullable
+        String formatExpressions() {
+            return Strings.emptyToNull(columns.stream()
+                    .filter(ColumnDefinition::hidden)
+                    .map(ColumnDefinition::name)
+                    .collect(Collectors.joining(", ")));
+        }
+
         String formatColumns() {
             return IntStream.range(0, columns.size())
-                    .mapToObj(position ->
-                            Texts.quoteIdentifier(columns.get(position).name())
-                                    + (keys.isEmpty()
-                                            ? ""
-                                            : SortKey.formatDirection(
-                                                    keys.get(position).descending(),
-                                                    keys.get(position).nullsFirst())))
+                    .mapToObj(position -> formatKey(position)
+                            + (keys.isEmpty()
+                                    ? ""
+                                    : SortKey.formatDirection(
+                                            keys.get(position).descending(),
+                                            keys.get(position).nullsFirst())))
                     .collect(Collectors.joining(", ", "(", ")"));
         }
 
@@ -203,12 +219,27 @@ record CatalogRelation(
         return new Index(
                 index.id(),
                 index.name(),
-                index.columns().stream().map(columns::get).toList(),
+                index.isComputed()
+                        ? index.listComputedKeys().stream()
+                                .map(key -> describeKey(key, columns))
+                                .toList()
+                        : index.columns().stream().map(columns::get).toList(),
                 constraint.isPresent(),
                 constraint.filter(unique -> !unique.indexOnly()).isPresent(),
                 constraint.filter(TableDefinition.UniqueConstraint::primary).isPresent(),
                 index.keys(),
                 index.predicate() == null ? null : formatPredicate(index.predicate(), columns));
+    }
+
+    private static ColumnDefinition describeKey(Expression key, List<ColumnDefinition> columns) {
+        return key instanceof Expression.Column column
+                ? columns.get(column.index())
+                : ColumnDefinition.createHidden(
+                        ExpressionPrinter.printIndexKey(
+                                key,
+                                position -> Texts.quoteIdentifier(
+                                        columns.get(position).name())),
+                        key.type());
     }
 
     private static String formatPredicate(Expression predicate, List<ColumnDefinition> columns) {
@@ -222,9 +253,15 @@ record CatalogRelation(
                 index.name,
                 "i",
                 index.columns.stream()
-                        .map(column -> ColumnDefinition.of(column.name(), column.type()))
+                        .map(column -> ColumnDefinition.of(
+                                column.hidden() ? nameExpression(column.name()) : column.name(), column.type()))
                         .toList(),
                 List.of(),
                 List.of());
+    }
+
+    /** The attribute of an index for the expression {@code text} has the name of its function. */
+    private static String nameExpression(String text) {
+        return text.startsWith("(") ? "expr" : Ascii.toLowerCase(text.substring(0, text.indexOf('(')));
     }
 }

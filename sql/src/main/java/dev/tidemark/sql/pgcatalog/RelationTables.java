@@ -64,10 +64,10 @@ final class RelationTables {
                                 .filter(values -> values[2] != null)),
                 defineTable(
                         "pg_index",
-                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector, indclass _oid, indpred text",
+                        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, indkey int2vector, indoption int2vector, indclass _oid, indpred text, indexprs text",
                         """
                         indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t,
-                        indislive bool=t, indisreplident bool=f, indexprs text""",
+                        indislive bool=t, indisreplident bool=f""",
                         catalog -> CatalogRelation.listRelations(catalog)
                                 .flatMap(relation ->
                                         relation.indexes().stream().map(index -> describeIndex(relation, index)))),
@@ -170,7 +170,8 @@ final class RelationTables {
                 relation.getAttributeNumbers(index.columns()),
                 Row.of(IntStream.range(0, width).mapToObj(index::getOptionBits).toArray()),
                 zeros,
-                index.predicateText());
+                index.predicateText(),
+                index.formatExpressions());
     }
 
     private static List<Constraint> listConstraints(Catalog catalog) {
@@ -241,8 +242,7 @@ final class RelationTables {
                         + (index.predicateText() == null ? "" : " WHERE " + index.predicateText());
                 rows.add(listValues(index.oid(), 0, head + "public." + tail, head + tail));
                 for (int position = 1; position <= index.columns().size(); position++) {
-                    String name = Texts.quoteIdentifier(
-                            index.columns().get(position - 1).name());
+                    String name = index.formatKey(position - 1);
                     rows.add(listValues(index.oid(), position, name, name));
                 }
             }

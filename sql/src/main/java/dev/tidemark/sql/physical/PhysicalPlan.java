@@ -30,6 +30,9 @@ public sealed interface PhysicalPlan {
 
     record Scan(TableRead read) implements PhysicalPlan {}
 
+    /** An input of a join, loaded through the computed index with {@code keys}. {@code keyRead} treats those as columns. */
+    record ComputedLookup(TableRead read, List<Expression> keys, TableRead keyRead) implements PhysicalPlan {}
+
     /** Yields only {@code columns}, which the replicas select where they can. Otherwise {@code wholeRows} computes the same. */
     record ColumnScan(TableRead read, List<Integer> columns, PhysicalPlan wholeRows) implements PhysicalPlan {}
 

@@ -8,7 +8,6 @@ import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.optimizer.CorrelatedAccess;
-import dev.tidemark.sql.plan.AccessPath;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.ExtremeLookups;
 import dev.tidemark.sql.plan.LinearPlan;
@@ -143,7 +142,7 @@ public final class PhysicalPlanner {
                 project.expressions().stream().map(Expressions::findColumn).toList();
         return keyColumns.isEmpty()
                         && project.input() instanceof Plan.Scan scan
-                        && !(scan.access() instanceof AccessPath.Equal)
+                        && !scan.access().isEquality()
                         && !columns.contains(-1)
                         && columns.size() < scan.types().size()
                 ? new PhysicalPlan.ColumnScan(TableRead.of(scan, keyColumns, catalog), columns, rows)
@@ -200,6 +199,9 @@ public final class PhysicalPlanner {
     }
 
     private PhysicalPlan.JoinSide planJoinSide(Plan plan, List<Integer> joinColumns, boolean constant) {
+        if (ComputedLookups.planJoinSide(plan, joinColumns, catalog) instanceof PhysicalPlan.JoinSide side) {
+            return side;
+        }
         List<Integer> indexedColumns = analysis.findKeyColumns(plan, joinColumns, true);
         boolean indexed = !indexedColumns.isEmpty();
         List<Integer> keyColumns = indexed ? indexedColumns : analysis.findKeyColumns(plan, joinColumns, false);
@@ -267,7 +269,7 @@ public final class PhysicalPlanner {
     }
 
     /** Unlike {@link LinearPlan#collapse}, it copies no expression. */
-    private static Plan findSource(Plan plan) {
+    static Plan findSource(Plan plan) {
         return plan instanceof Plan.Filter || plan instanceof Plan.Project
                 ? findSource(Plans.getInputs(plan).getFirst())
                 : plan;
@@ -350,7 +352,7 @@ public final class PhysicalPlanner {
                 .mapToObj(columns::get)
                 .toList();
         return rows.source() instanceof Plan.Scan scan
-                && !(scan.access() instanceof AccessPath.Equal)
+                && !scan.access().isEquality()
                 && !columns.contains(-1)
                 && !keyColumns.containsAll(catalog.getTable(scan.tableId()).primaryKey())
                 && rows.conjuncts().stream().noneMatch(LinearPlan::canFail);

@@ -38,7 +38,7 @@ public final class PlanAnalysis {
     /** Returns whether every scan of {@code plan} selects rows by equality, so that it is cheap to evaluate whole. */
     static boolean isSelective(Plan plan) {
         return !Plans.containsNode(
-                plan, node -> node instanceof Plan.Scan scan && !(scan.access() instanceof AccessPath.Equal));
+                plan, node -> node instanceof Plan.Scan scan && !scan.access().isEquality());
     }
 
     /** Returns whether two evaluations at one timestamp yield the same rows. */
@@ -92,7 +92,7 @@ public final class PlanAnalysis {
     /** Returns whether evaluating all of {@code plan} starts from index equalities and scans no table. */
     public boolean isIndexedEvaluation(Plan plan) {
         return switch (plan) {
-            case Plan.Scan scan -> scan.access() instanceof AccessPath.Equal;
+            case Plan.Scan scan -> scan.access().isEquality();
             case Plan.ViewScan scan -> scan.access() instanceof AccessPath.Equal;
             case Plan.Join join ->
                 isIndexedEvaluation(join.left())
@@ -129,7 +129,8 @@ public final class PlanAnalysis {
 
     /** Returns whether loading by some of {@code candidates} costs only what it returns, in every table that it reads. */
     boolean isIndexed(Plan plan, List<Integer> candidates) {
-        return !findKeyColumns(plan, candidates, true).isEmpty();
+        return !findKeyColumns(plan, candidates, true).isEmpty()
+                || ComputedLookups.planJoinSide(plan, candidates, catalog) != null;
     }
 
     /**

@@ -20,11 +20,20 @@ public sealed interface AccessPath {
     /** Returns the columns that the path restricts to lists of values. */
     default List<Integer> getEqualityColumns() {
         return switch (this) {
-            case Full _ -> List.of();
+            case Full _, Computed _ -> List.of();
             case Equal equal -> equal.columns();
             case Range range -> range.columns().subList(0, range.prefix().size());
         };
     }
+
+    /** Returns whether the path selects rows by lists of values alone. */
+    default boolean isEquality() {
+        return this instanceof Equal || (this instanceof Computed computed && computed.keyPath() instanceof Equal);
+    }
+
+    /** Applies {@code keyPath} to the values of {@code keys}, those of a computed index. It restricts no column of the table. */
+    @Tag(0x3C0E71D5)
+    record Computed(List<Expression> keys, AccessPath keyPath) implements AccessPath {}
 
     @Tag(0x55639662)
     record Full() implements AccessPath {}

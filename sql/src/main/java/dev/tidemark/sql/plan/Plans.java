@@ -208,6 +208,8 @@ public final class Plans {
     public static AccessPath mapAccessPath(AccessPath path, UnaryOperator<Expression> mapper) {
         return switch (path) {
             case AccessPath.Full _ -> path;
+            case AccessPath.Computed computed ->
+                new AccessPath.Computed(computed.keys(), mapAccessPath(computed.keyPath(), mapper));
             case AccessPath.Equal equal ->
                 new AccessPath.Equal(
                         equal.columns(), equal.candidates().stream().map(mapper).toList());

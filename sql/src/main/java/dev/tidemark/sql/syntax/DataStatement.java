@@ -93,9 +93,10 @@ public sealed interface DataStatement extends StatementNode {
     /** {@code isRow} marks the form {@code (a, b) = value}. */
     record Assignment(List<String> columnNames, boolean isRow, ExpressionNode value) {}
 
-    /** DO NOTHING has no {@code assignments}. */
+    /** {@code keys} and {@code indexPredicate} identify a unique index. DO NOTHING has no {@code assignments}. */
     record OnConflict(
-            List<String> columnNames,
+            List<ExpressionNode> keys,
+            @Nullable ExpressionNode indexPredicate,
             @Nullable String constraintName,
             List<Assignment> assignments,
             @Nullable ExpressionNode where) {}

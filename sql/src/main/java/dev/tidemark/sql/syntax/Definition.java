@@ -29,13 +29,9 @@ public sealed interface Definition extends StatementNode {
             List<IndexKey> keys,
             List<String> includedNames,
             @Nullable ExpressionNode predicate)
-            implements Definition {
-        public List<String> listColumnNames() {
-            return keys.stream().map(IndexKey::columnName).toList();
-        }
-    }
+            implements Definition {}
 
-    record IndexKey(String columnName, boolean descending, boolean nullsFirst) {}
+    record IndexKey(ExpressionNode value, boolean descending, boolean nullsFirst) {}
 
     record CreateView(
             QualifiedName name,

@@ -107,8 +107,6 @@ class StatementParserTest {
             ALTER TABLE t ALTER a DROP EXPRESSION                    | EXPRESSION
             CREATE TABLE t (a int) PARTITION BY RANGE (a)            | partitioning
             CREATE TEMP TABLE t (a int)                              | TEMP TABLE
-            CREATE UNIQUE INDEX ON t (a) WHERE a > 0                 | unique partial
-            CREATE INDEX ON t (lower(a))                             | expression
             ALTER TABLE t ALTER a SET GENERATED ALWAYS               | IDENTITY
             ALTER TABLE t ALTER a SET STORAGE plain                  | STORAGE
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
@@ -121,7 +119,6 @@ class StatementParserTest {
             SELECT * FROM f(1) AS r ("A" double precision)           | column definition list
             SELECT * FROM f(1) AS (a int)                            | column definition list
             SELECT * FROM f() AS r (a int)                           | column definition list
-            INSERT INTO t VALUES (1) ON CONFLICT (abs(a)) DO NOTHING | conflict target
             UPDATE t SET a[1] = 2                                    | part of a column
             ALTER TABLE t SET (fillfactor = 50)                      | storage parameter
             EXPLAIN EXECUTE p                                        | EXPLAIN of

@@ -152,6 +152,8 @@ class MigrationToolsTest {
         String[] writes = {
             "INSERT INTO carriers (name) VALUES ('west') RETURNING *",
             "INSERT INTO tenders (carrier_id) VALUES (3) RETURNING id, number",
+            "INSERT INTO carriers (name) VALUES ('NORTH') ON CONFLICT (lower(name)) DO NOTHING",
+            "INSERT INTO tenders (terms) VALUES ('{\"n\": 7}') ON CONFLICT (((terms ->> 'n')::int)) WHERE status IN ('open', 'won') AND terms IS NOT NULL DO NOTHING",
             "DELETE FROM carriers WHERE id = 1",
             "SELECT count(*) FROM open_tenders"
         };

@@ -46,6 +46,7 @@ class BackupTest {
                     END_REQUEST,
                     "ALTER TABLE drivers ADD COLUMN phone text DEFAULT 'SECRET-phone'",
                     "ALTER TABLE drivers DROP COLUMN licence, DROP COLUMN phone",
+                    "CREATE UNIQUE INDEX ON depots (upper(name)) WHERE id > 1",
                     formatRequest("shift", SHIFT),
                     formatRequest(timedId + "shift", SHIFT),
                     END_REQUEST);
@@ -80,6 +81,11 @@ class BackupTest {
             SampleDatabase.verifyOutcomes(connection);
             verifyRequests(connection, timedId);
             SampleDatabase.verify(connection);
+            assertThat(SampleDatabase.queryText(
+                            connection, "INSERT INTO depots (name) VALUES ('North') RETURNING name"))
+                    .isEqualTo("North");
+            assertThatThrownBy(() -> Queries.executeAll(connection, "INSERT INTO depots (name) VALUES ('South')"))
+                    .hasMessageContaining("depots_upper_idx");
             assertThat(SampleDatabase.queryText(connection, "SELECT count(*), max(id) FROM arrivals"))
                     .doesNotContain("null")
                     .isEqualTo(SampleDatabase.queryText(connection, "SELECT max(id), count(*) FROM transfers"));

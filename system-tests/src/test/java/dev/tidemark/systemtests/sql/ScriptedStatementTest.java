@@ -36,6 +36,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "analytics.sql, true",
         "rewrites.sql, false",
         "generated-columns.sql, false",
+        "computed-indexes.sql, false",
+        "computed-indexes.sql, true",
         "privileges.sql, false",
         "sequences.sql, false",
         "sequences.sql, true",

@@ -51,6 +51,7 @@ final class IndexCountReader {
         ReadSpec spec = page.getRequest().spec();
         if (!(spec.reduction() instanceof ReadSpec.Accumulate(Accumulation accumulation, ReadSpec.StoredAccumulation _))
                 || !(path.source() instanceof SecondaryIndex index)
+                || index.computedKeys() != null
                 || !path.coversCondition()
                 || !Objects.equals(accumulation.filter(), spec.filter())) {
             return null;

@@ -3,6 +3,7 @@ package dev.tidemark.worker.read;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.table.SecondaryIndex;
 import java.util.List;
@@ -18,9 +19,12 @@ record IndexRemainder(List<Integer> columns, Bytes position, boolean isDescendin
         this(columns, position, isDescending, List.of());
     }
 
-    boolean containsRow(TableDefinition table, Row row) {
-        byte[] key = SecondaryIndex.encodeKey(
-                columns, row, table.encodePrimaryKey(row).getArray(), new ByteWriter(32));
+    /** {@code condition} is that of the read. It has the keys of a computed index, which has no {@code columns}. */
+    boolean containsRow(TableDefinition table, KeyCondition condition, Row row) {
+        byte[] primaryKey = table.encodePrimaryKey(row).getArray();
+        byte[] key = columns.isEmpty() && condition instanceof KeyCondition.Computed computed
+                ? SecondaryIndex.encodeKey(computed.evaluateKeys(row), primaryKey, new ByteWriter(32))
+                : SecondaryIndex.encodeKey(columns, row, primaryKey, new ByteWriter(32));
         return isDescending == (Bytes.wrap(key).compareTo(position) < 0)
                 || skippedRanges.stream().anyMatch(range -> range.contains(Bytes.wrap(key)));
     }

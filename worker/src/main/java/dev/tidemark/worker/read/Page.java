@@ -9,6 +9,7 @@ import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.dataflow.source.TopRowBuffer;
@@ -180,7 +181,8 @@ final class Page {
             case null, default -> List.of();
         };
         ReadSpec.StoredAccumulation stored = ReadPathSelector.findStoredAccumulation(spec);
-        return (spec.filter() != null && LinearPlan.canFail(spec.filter()))
+        return spec.condition() instanceof KeyCondition.Computed
+                || (spec.filter() != null && LinearPlan.canFail(spec.filter()))
                 || (stored != null && stored.filter() != null && LinearPlan.canFail(stored.filter()))
                 || Iterables.any(expressions, LinearPlan::canFail);
     }

@@ -96,11 +96,8 @@ final class ReadExecution {
 
     private static int countKeys(ReadSpec spec) {
         ReadSpec.StoredAccumulation stored = ReadPathSelector.findStoredAccumulation(spec);
-        return countKeys(spec.condition()) + (stored == null ? 0 : countKeys(stored.condition()));
-    }
-
-    static int countKeys(KeyCondition condition) {
-        return condition instanceof KeyCondition.Equal equal ? equal.keys().size() : 0;
+        return KeyCondition.countKeys(spec.condition())
+                + (stored == null ? 0 : KeyCondition.countKeys(stored.condition()));
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.store.Coverage;
@@ -88,7 +89,7 @@ final class ReadPathSelector {
         ReadPath best = null;
         for (DeltaTarget source : table.getReadSources()) {
             if (!(source instanceof LocalAggregate)
-                    && (!(source instanceof SecondaryIndex index) || holdsSelectedRows(index))
+                    && (!(source instanceof SecondaryIndex index) || (hasUsableKeys(index) && holdsSelectedRows(index)))
                     && isUsable(source, firstTimestamp, lastTimestamp, token)) {
                 ReadPath candidate = paths.computeIfAbsent(source.getId(), _ -> createRowPath(definition, source));
                 best = best == null || getRank(candidate) > getRank(best) ? candidate.replaceSource(source) : best;
@@ -100,13 +101,20 @@ final class ReadPathSelector {
         return best;
     }
 
+    /** A computed index serves only a condition on its own keys. */
+    private boolean hasUsableKeys(SecondaryIndex index) {
+        return index.computedKeys() == null
+                || (spec.condition() instanceof KeyCondition.Computed computed
+                        && computed.keys().equals(index.definition().listComputedKeys()));
+    }
+
     private boolean holdsSelectedRows(SecondaryIndex index) {
         return index.selector() == null || index.definition().coversRows(LinearPlan.listSafeConjuncts(spec.filter()));
     }
 
     /** Returns whether testing each row of the partition is cheaper than sorting the keys of the condition and seeking them in an index. */
     private boolean hasMoreKeysThanRows(StoredTable table) {
-        int keyCount = ReadExecution.countKeys(spec.condition());
+        int keyCount = KeyCondition.countKeys(spec.condition());
         return keyCount >= MIN_SCANNED_KEY_COUNT
                 && table.getKeyspace().getLayers().stream()
                                 .mapToLong(Layer::getEntryCount)
@@ -132,6 +140,12 @@ final class ReadPathSelector {
     }
 
     private ReadPath createRowPath(TableDefinition table, DeltaTarget source) {
+        if (source instanceof SecondaryIndex index
+                && index.computedKeys() != null
+                && spec.condition()
+                        instanceof KeyCondition.Computed(List<Expression> keys, KeyCondition keyCondition)) {
+            return createPath(source, IntStream.range(0, keys.size()).boxed().toList(), keyCondition, null);
+        }
         List<Integer> keyColumns =
                 source instanceof SecondaryIndex index ? index.listKeyColumns(table) : table.primaryKey();
         OrderMatch order = null;
@@ -184,7 +198,7 @@ final class ReadPathSelector {
 
     private static List<KeyRange> getRanges(KeyCondition condition) {
         return switch (condition) {
-            case KeyCondition.All _ -> List.of(KeyRange.ALL);
+            case KeyCondition.All _, KeyCondition.Computed _ -> List.of(KeyRange.ALL);
             case KeyCondition.Equal equal -> createPrefixRanges(new ArrayList<>(equal.keys()));
             case KeyCondition.Range range -> List.of(new KeyRange(range.lower(), range.upper()));
         };
@@ -219,7 +233,8 @@ final class ReadPathSelector {
 
     private static boolean covers(List<Integer> keyColumns, KeyCondition condition) {
         List<Integer> columns = condition.getColumns();
-        return columns.size() <= keyColumns.size()
+        return !(condition instanceof KeyCondition.Computed)
+                && columns.size() <= keyColumns.size()
                 && keyColumns.subList(0, columns.size()).equals(columns);
     }
 

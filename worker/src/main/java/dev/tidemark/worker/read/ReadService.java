@@ -17,6 +17,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.core.memory.MemoryPool;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.worker.partition.BackgroundPools;
@@ -336,7 +337,7 @@ public final class ReadService implements AutoCloseable {
         }
         boolean isFirstPage =
                 Iterables.all(request.partitions(), cursor -> cursor.token().getLength() == 0);
-        int keyCount = ReadExecution.countKeys(request.spec().condition());
+        int keyCount = KeyCondition.countKeys(request.spec().condition());
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
         boolean mayContinue;
         try {

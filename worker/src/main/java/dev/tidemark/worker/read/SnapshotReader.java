@@ -189,7 +189,9 @@ final class SnapshotReader {
             return false;
         }
         if (page.selectsRow(row, !path.coversCondition())
-                && (indexRemainder == null || indexRemainder.containsRow(table.getDefinition(), row))) {
+                && (indexRemainder == null
+                        || indexRemainder.containsRow(
+                                table.getDefinition(), page.getRequest().spec().condition(), row))) {
             page.addRow(table, row, 1, timestamp);
             if (order != null && isOrdered && ++rangeRowCount == order.limit()) {
                 boundaryRow = row;

@@ -10,7 +10,7 @@ import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.logical.ColumnSets;
+import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
@@ -20,8 +20,8 @@ import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +30,14 @@ import org.jspecify.annotations.Nullable;
  * It holds no other columns, so most updates of a row do not touch it.
  *
  * @param selector selects the rows that have an entry; null unless the index is partial
+ * @param computedKeys null unless the index is computed
  */
 public record SecondaryIndex(
         TableDefinition.Index definition,
         Keyspace keyspace,
-        @Nullable RowSelector selector) implements DerivedKeyspace {
+        @Nullable RowSelector selector,
+        @Nullable ComputedKeys computedKeys)
+        implements DerivedKeyspace {
     static final KeyspaceOptions OPTIONS =
             new KeyspaceOptions(ValueKind.REPLACING, false, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
 
@@ -47,7 +50,8 @@ public record SecondaryIndex(
                 definition.isPartial()
                         ? RowSelector.compile(
                                 KeyCondition.ALL, Expressions.combineConjuncts(definition.listConditions()))
-                        : null);
+                        : null,
+                definition.isComputed() ? new ComputedKeys(definition.listComputedKeys()) : null);
     }
 
     /** Returns the primary key of the row that the index entry {@code entry} refers to. */
@@ -65,9 +69,10 @@ public record SecondaryIndex(
         return Arrays.copyOfRange(indexKey, indexKey.length - length, indexKey.length);
     }
 
-    /** Returns the columns of {@code table} that a key consists of. */
+    /** Returns the columns of {@code table} that a key consists of. Those of a computed index start with one that no table has. */
     public List<Integer> listKeyColumns(TableDefinition table) {
-        List<Integer> columns = new ArrayList<>(definition.columns());
+        List<Integer> columns =
+                new ArrayList<>(computedKeys == null ? definition.columns() : List.of(Integer.MAX_VALUE));
         columns.addAll(table.primaryKey());
         return columns;
     }
@@ -85,13 +90,14 @@ public record SecondaryIndex(
     @Override
     public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
         List<Entry> entries = new ArrayList<>();
-        long byteCount;
+        long[] byteCounts = {BUDGET_EXCEEDED};
         try {
-            byteCount = collectEntries(changes, budget, entries);
+            runBounded(budget, () -> (byteCounts[0] = collectEntries(changes, budget, entries)) != BUDGET_EXCEEDED);
         } catch (RuntimeException | StackOverflowError _) {
             // The catch-up reports the failure if it recurs.
             return BUDGET_EXCEEDED;
         }
+        long byteCount = byteCounts[0];
         if (byteCount != BUDGET_EXCEEDED) {
             for (Entry entry : entries) {
                 keyspace.put(
@@ -107,12 +113,13 @@ public record SecondaryIndex(
     private long collectEntries(List<RowChange> changes, DerivationBudget budget, List<Entry> entries) {
         ByteWriter scratch = new ByteWriter(32);
         long byteCount = 0;
-        BitSet columns = ColumnSets.collectIds(selector == null ? List.of() : definition.listConditions());
-        definition.columns().forEach(columns::set);
-        InputColumns inputColumns = new InputColumns(columns);
+        InputColumns inputColumns = new InputColumns(definition.collectInputColumns());
         for (RowChange wholeChange : changes) {
             if (!(inputColumns.decodeChange(wholeChange) instanceof RowChange change)) {
                 continue;
+            }
+            if (computedKeys != null && !budget.allowsRow()) {
+                return BUDGET_EXCEEDED;
             }
             byte[] primaryKey = change.key().getArray();
             byte[] oldKey = findKey(change.oldRow(), primaryKey, scratch);
@@ -137,21 +144,35 @@ public record SecondaryIndex(
 
     @Override
     public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
+        return runBounded(budget, () -> writeDeltas(updates, deltas, budget));
+    }
+
+    /** Only the expressions of a computed index can take longer than the size of the rows suggests. */
+    private boolean runBounded(DerivationBudget budget, Supplier<Boolean> derivation) {
+        return computedKeys == null ? derivation.get() : budget.tryEvaluate(derivation);
+    }
+
+    private boolean writeDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         int[] columns = Ints.toArray(definition.columns());
         ByteWriter value = new ByteWriter(16);
         while (updates.next()) {
             if (selector != null && !selector.matchesFilter(updates.copyFullRow())) {
                 continue;
             }
+            Row keyValues = computedKeys == null ? null : computedKeys.evaluateKeys(updates.copyFullRow());
             DeltaBuffer buffer = deltas.reserveEntry();
             ByteWriter key = buffer.startKey();
-            updates.writeDerivedKey(key, columns);
+            if (keyValues == null) {
+                updates.writeDerivedKey(key, columns);
+            } else {
+                writeValues(key, keyValues);
+            }
             int primaryKeyOffset = key.getLength();
             updates.writePrimaryKey(key);
             value.reset();
             value.writeUnsigned(key.getLength() - primaryKeyOffset);
             DiffList.write(buffer.startValue(), value.getArray(), 0, value.getLength(), updates.getDiff());
-            if (!budget.allowsBytes(deltas.getByteCount())) {
+            if (!budget.allowsBytes(deltas.getByteCount()) || (keyValues != null && !budget.allowsRow())) {
                 return false;
             }
         }
@@ -161,7 +182,24 @@ public record SecondaryIndex(
     private byte @Nullable [] findKey(@Nullable Row row, byte[] primaryKey, ByteWriter scratch) {
         return row == null || (selector != null && !selector.matchesFilter(row))
                 ? null
-                : encodeKey(definition.columns(), row, primaryKey, scratch);
+                : computedKeys == null
+                        ? encodeKey(definition.columns(), row, primaryKey, scratch)
+                        : encodeKey(computedKeys.evaluateKeys(row), primaryKey, scratch);
+    }
+
+    /** Returns the key of a row in a computed index, whose keys have {@code keyValues} for it. */
+    public static byte[] encodeKey(Row keyValues, byte[] primaryKey, ByteWriter scratch) {
+        scratch.reset();
+        writeValues(scratch, keyValues);
+        scratch.writeRaw(primaryKey, 0, primaryKey.length);
+        return scratch.toByteArray();
+    }
+
+    private static void writeValues(ByteWriter key, Row keyValues) {
+        int keyOffset = key.getLength();
+        for (Object value : keyValues.getValues()) {
+            DerivedKeys.writeValue(key, keyOffset, value);
+        }
     }
 
     /** Returns the key of {@code row} in an index on {@code columns}. */

@@ -4,7 +4,6 @@ import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ValueCodec;
-import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.Run;
@@ -34,9 +33,7 @@ final class UpdatePairs {
 
     /** Returns a chunk with the updates of {@code rowDeltas}, without the pairs that cancel in {@code index}. */
     static Bytes selectUpdates(StoredTable table, Run rowDeltas, SecondaryIndex index) {
-        BitSet columns = Expressions.collectColumns(
-                Expressions.combineConjuncts(index.definition().listConditions()));
-        index.definition().columns().forEach(columns::set);
+        BitSet columns = index.definition().collectInputColumns();
         ByteWriter chunk = new ByteWriter(0);
         Cursor sum = new DeltaLayer(List.of(rowDeltas), table.getKeyspace().getOptions(), 0).openDeltaCursor();
         for (boolean found = sum.seek(new byte[0]); found; found = sum.next()) {
