@@ -1,6 +1,5 @@
 package dev.tidemark.upgrade;
 
-import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.sql.binder.ColumnDefaults;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -11,20 +10,17 @@ import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.upgrade.view.ViewUpgrade;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Converts the catalog of a cluster or of a backup to a later cluster version. It reads no rows. */
 public final class CatalogUpgrade {
     private CatalogUpgrade() {}
 
-    /** Returns the catalog of a backup at {@code targetVersion}. A backup of a release up to 0.2.0 has no {@code horizon}. */
-    public static Catalog upgradeBackup(
-            Catalog saved, @Nullable OutcomeHorizon horizon, int targetVersion, SystemCatalog systemCatalog) {
-        return upgradeCatalog(
-                saved, horizon == null || LegacyOutcomes.mayHaveExpired(horizon), targetVersion, systemCatalog);
+    /** Returns the catalog of a backup at {@code targetVersion}. No backup up to release 0.4.0 shows that its cluster never ran 0.2.0. */
+    public static Catalog upgradeBackup(Catalog saved, int targetVersion, SystemCatalog systemCatalog) {
+        return upgradeCatalog(saved, true, targetVersion, systemCatalog);
     }
 
-    /** {@code ranRelease2} is whether the cluster is known to have run a release up to 0.2.0. */
+    /** {@code ranRelease2} is whether the cluster may have run a release up to 0.2.0. */
     static Catalog upgradeCatalog(
             Catalog catalog, boolean ranRelease2, int targetVersion, SystemCatalog systemCatalog) {
         Catalog upgraded = catalog.withClusterVersion(targetVersion);

@@ -41,14 +41,12 @@ final class LegacyOutcomes implements AutoCloseable {
         horizon = coordinator.getOutcomes().getHorizon();
     }
 
-    /** Returns whether a release up to 0.2.0 may have expired outcomes or written a restored backup. A purge of 0.3.0 looks the same. */
-    static boolean mayHaveExpired(OutcomeHorizon horizon) {
-        return horizon.purgeTimestamp() > 1;
-    }
-
-    /** Returns whether a release up to 0.2.0 may have committed DDL. The outcome of that session has expired, or is still stored. */
+    /**
+     * Returns whether a release up to 0.2.0 may have committed DDL. The outcome of that session is still stored, unless it has expired
+     * or a restore has omitted it. A purge of 0.3.0 looks like an expiry.
+     */
     boolean ranRelease2() {
-        return mayHaveExpired(horizon)
+        return horizon.getGapTimestamp() > 0
                 || Stream.concat(
                                 coordinator.getTopology().nodes().keySet().stream()
                                         .map(nodeId -> nodeId + "-"),

@@ -11,6 +11,8 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -22,9 +24,12 @@ final class RoundedDefaults {
     private static final Set<TypeKind> ROUNDING_KINDS =
             Set.of(TypeKind.NUMERIC, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
 
+    /** No rounding has one of these results. */
+    private static final Set<String> INFINITE_TEXTS = Set.of("infinity", "-infinity");
+
     private RoundedDefaults() {}
 
-    /** {@code ranRelease2} is whether the cluster is known to have run a release up to 0.2.0. */
+    /** {@code ranRelease2} is whether the cluster may have run a release up to 0.2.0. */
     static Catalog upgradeDefaults(Catalog catalog, boolean ranRelease2) {
         boolean mayBeRounded = ranRelease2 || hasDefinitionOfRelease2(catalog);
         return catalog.withDefinitions(
@@ -64,8 +69,9 @@ final class RoundedDefaults {
         Expression converted = Expressions.stripRelabeling(stored);
         if (converted instanceof Expression.Constant constant) {
             return mayBeRounded
-                            && constant.value() != null
+                            && constant.value() instanceof Object value
                             && ROUNDING_KINDS.contains(column.type().kind())
+                            && !INFINITE_TEXTS.contains(ValueFormats.formatText(value, column.type(), ZoneOffset.UTC))
                     ? column.withDefault(stored, findRounding(column.type()))
                     : column;
         }

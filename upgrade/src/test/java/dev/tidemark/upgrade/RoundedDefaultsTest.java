@@ -31,6 +31,8 @@ class RoundedDefaultsTest {
             numeric(5, 2) DEFAULT 1.23         | false
             timestamp(0) DEFAULT '2027-01-01'  | false
             timestamp DEFAULT now()            | false
+            numeric DEFAULT 0                  | false
+            timestamptz DEFAULT 'infinity'     | false
             numeric DEFAULT NULL               | false
             bigint DEFAULT 1                   | false
             """)

@@ -1,14 +1,18 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.format.StatementChange;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.logical.Relations;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private final List<LiveStatement> statements;
     private final TransactionHost host;
     private final boolean mustStaySmall;
+    private final StagedStatementChanges statementChanges;
     private final SizeBudget retentionBudget =
             new SizeBudget(Limits.MAX_READABLE_WRITE_ROWS, Limits.MAX_READABLE_WRITE_BYTES);
 
@@ -45,11 +50,14 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     /** The read-dependent write that follows blind ones in a split pipeline. TRUNCATE has several statements. */
     private List<LiveStatement> secondTransaction = List.of();
 
-    ChangeRouter(List<LiveStatement> statements, TransactionHost host, boolean mustStaySmall) {
+    ChangeRouter(
+            List<LiveStatement> statements, TransactionHost host, Supplier<Catalog> catalog, boolean mustStaySmall) {
         this.statements = statements;
         this.host = host;
         this.mustStaySmall = mustStaySmall;
         memory = host.getDataflowLimits().memory().createChild();
+        statementChanges = new StagedStatementChanges(
+                statements, catalog, host.getDataflowLimits().memory());
         requestBudget = host.getLimits().createBudget();
         copyBudget = host.getLimits().createCopyBudget();
     }
@@ -85,7 +93,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     /** Notes that no statement will be added. */
     void markComplete() {
-        complete = true;
+        complete = !statementChanges.needsLastUpdates();
     }
 
     void markSecondTransaction(int startIndex) {
@@ -142,6 +150,21 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             removeDiscarded(statements)
                     .forEach(statement -> forEachUpdate(List.of(statement), update -> stageUpdate(statement, update)));
             sendUpdates();
+        }
+    }
+
+    /** See {@link LiveTransaction#stageStatementChanges}. */
+    void stageStatementChanges(@Nullable Catalog newCatalog) {
+        List<LiveStatement> transaction = hasSecondTransaction ? secondTransaction : statements;
+        List<StatementChange> changes =
+                newCatalog == null ? List.of() : statementChanges.listChangesAfterRewrites(transaction, newCatalog);
+        if (!changes.isEmpty()) {
+            startStaging();
+        }
+        if (staged) {
+            statementChanges.replaceChanges(
+                    Relations.concat(statementChanges.listTransientChanges(transaction, newCatalog), changes),
+                    update -> stageUpdate(transaction.getLast(), update));
         }
     }
 
@@ -204,10 +227,11 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         stageUpdate(statement, update);
         if (statement.isOnlyStaged()) {
-            spillUpdate(statement, update);
+            releaseUpdate(statement, update);
             sendUpdates();
             return;
         }
+        statementChanges.observeUpdate(update);
         // The corrections of a catch-up are the result of concurrent writes, so only the memory limits them.
         if (!statement.isCatchingUp()) {
             retentionBudget.add(1, rowBytes);
@@ -218,14 +242,15 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                 || (complete && statement == statements.getLast())) {
             forEachUpdate(List.of(statement), released -> {
                 memory.addBytes(-estimateBytes(released));
-                spillUpdate(statement, released);
+                releaseUpdate(statement, released);
             });
             statement.releaseUpdates();
         }
         memory.awaitCapacity();
     }
 
-    private void spillUpdate(LiveStatement statement, TableUpdate update) {
+    private void releaseUpdate(LiveStatement statement, TableUpdate update) {
+        statementChanges.observeReleasedUpdate(statement, update);
         if (spilledWrites != null && !complete) {
             spilledWrites.addUpdate(statement, update);
         }
@@ -246,7 +271,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     }
 
     /** The row must have been encoded, so that every call returns the same size. */
-    private static long estimateBytes(TableUpdate update) {
+    static long estimateBytes(TableUpdate update) {
         return UPDATE_BYTES + update.key().getLength() + update.row().estimateHeapBytes();
     }
 

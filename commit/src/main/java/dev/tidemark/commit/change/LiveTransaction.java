@@ -60,7 +60,7 @@ public final class LiveTransaction implements AutoCloseable {
         this.workingSet = workingSet;
         this.mustStaySmall = mustStaySmall;
         source = new RecordingSource(host, this::getCatalog, workingSet, timestamp, mustStaySmall);
-        router = new ChangeRouter(statements, host, mustStaySmall);
+        router = new ChangeRouter(statements, host, this::getCatalog, mustStaySmall);
         streamedQueries = new StreamedQueries(host.getDataflowLimits().memory());
         overlay = new Overlay(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
@@ -147,7 +147,6 @@ public final class LiveTransaction implements AutoCloseable {
     public void evaluateUpTo(int statementCount) {
         while (error == null && succeededCount < statementCount) {
             LiveStatement statement = statements.get(succeededCount);
-
             statement.setSource(createSource(router.addSpilledRows(source, succeededCount), overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
@@ -360,9 +359,13 @@ public final class LiveTransaction implements AutoCloseable {
         router.startStaging();
     }
 
+    /** Stages what the change feed needs besides the net changes. All statements have succeeded, and commit with {@code newCatalog}, if any. */
+    public void stageStatementChanges(@Nullable Catalog newCatalog) {
+        router.stageStatementChanges(newCatalog);
+    }
+
     /** Removes all but the first {@code statementCount} statements. */
     public void truncateStatements(int statementCount) {
-
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
         router.removeStatements(removed);
         boolean hadChanges =

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -13,16 +14,23 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One page of {@link WorkerProtocol#READ_CHANGES}. {@code changes} is empty if they were only counted. */
-public record ChangePage(Map<Operation, Long> counts, Bytes changes) {
+public record ChangePage(Map<FeedPhase, Long> counts, Bytes changes) {
     private static final Codec<ChangePage> CODEC = Codec.of(ChangePage.class);
     private static final byte[] NO_ROW = {};
+    private static final FeedPhase[] PHASES = FeedPhase.values();
 
-    /** The net change of one key in one transaction. The rows are as stored, so they may lack columns that were added later. */
+    /** The change of one key in one transaction or statement. The rows are as stored, so they may lack columns that were added later. */
     public record KeyChange(
             long timestamp,
+            FeedPhase phase,
             int tableId,
             @Nullable Row oldRow,
             @Nullable Row newRow) {
+        /** Creates a net change. */
+        public KeyChange(long timestamp, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
+            this(timestamp, FeedPhase.classifyNetChange(oldRow, newRow), tableId, oldRow, newRow);
+        }
+
         public Operation getOperation() {
             return oldRow == null ? Operation.INSERT : newRow == null ? Operation.DELETE : Operation.UPDATE;
         }
@@ -33,16 +41,21 @@ public record ChangePage(Map<Operation, Long> counts, Bytes changes) {
         }
     }
 
-    public static void writeChange(
-            ByteWriter writer, long timestamp, int tableId, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
-        writer.writeFixedLong(timestamp);
-        writer.writeUnsigned(tableId);
-        writer.writeBytes(Objects.requireNonNullElse(oldRow, NO_ROW));
-        writer.writeBytes(Objects.requireNonNullElse(newRow, NO_ROW));
+    public static void writeChange(ByteWriter writer, KeyChange change) {
+        writer.writeFixedLong(change.timestamp());
+        writer.writeByte(change.phase().ordinal());
+        writer.writeUnsigned(change.tableId());
+        writer.writeBytes(change.oldRow() == null ? NO_ROW : change.oldRow().getEncoded());
+        writer.writeBytes(change.newRow() == null ? NO_ROW : change.newRow().getEncoded());
     }
 
     public static KeyChange readChange(ByteReader reader) {
-        return new KeyChange(reader.readFixedLong(), (int) reader.readUnsigned(), readRow(reader), readRow(reader));
+        return new KeyChange(
+                reader.readFixedLong(),
+                PHASES[reader.readByte()],
+                (int) reader.readUnsigned(),
+                readRow(reader),
+                readRow(reader));
     }
 
     /** Returns the page that {@link #toResponse} has put into {@code response}. */

@@ -3,17 +3,18 @@ package dev.tidemark.commit.protocol;
 import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a worker serves. They are stateless, so any replica of a partition can take over at any time. */
@@ -124,15 +125,17 @@ public final class WorkerProtocol {
     /**
      * Reads the changes of one partition in {@code (afterTimestamp, timestamp]}, ordered by timestamp, table id and primary key.
      *
-     * @param tableIds users' tables, which may have been dropped since
+     * @param tableIds the tables whose histories are read, which may have been dropped since
+     * @param publishedIds the tables whose changes are returned from the history of {@code $statement_changes}
      * @param addedKeys by table id, the columns whose update is returned as a deletion and an insertion
-     * @param operation the only kind of change to return, or null for all
+     * @param phase the only one to return, or null for all
      * @param maxPageBytes 0 to count the changes without returning them
      */
     public record ReadChanges(
             List<Integer> tableIds,
+            Set<Integer> publishedIds,
             Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys,
-            Publication.@Nullable Operation operation,
+            @Nullable FeedPhase phase,
             long afterTimestamp,
             long timestamp,
             int maxPageBytes,

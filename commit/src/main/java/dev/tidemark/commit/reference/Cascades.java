@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the changes that CASCADE and SET NULL make to the tables as the statement itself leaves them.
  *
- * <p>A parent row that loses its key gives the {@link Group} of that key's children an <em>assignment</em>. The outcome of a child
+ * <p>A parent row that loses its key, or changes its representation, gives the {@link Group} of that key's children an <em>assignment</em>. The outcome of a child
  * follows from the assignments of its groups, and may give further groups one. After a change, it first retracts every outcome that
  * depends on it, and then derives them again. Counting the reasons of each outcome would not do, because rows can reference each other.
  */
@@ -151,7 +151,7 @@ final class Cascades {
             if (link.getForeignKey().parentTableId() == tableId
                     && action.changesChildren()
                     && link.findParentKey(oldRow) instanceof Key key
-                    && !key.equals(link.findParentKey(newRow))) {
+                    && !key.isIdenticalTo(link.findParentKey(newRow))) {
                 Group group = getGroup(owner, key);
                 addConsolidated(
                         isOwn ? group.ownAssignments : group.derivedAssignments,

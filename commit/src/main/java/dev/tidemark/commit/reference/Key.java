@@ -4,6 +4,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a foreign key, none of them NULL. Keys are equal if SQL compares them as equal, which their encoding shows. */
@@ -23,6 +24,11 @@ record Key(Bytes encoded, Row values) {
         }
         Row key = Row.of(values);
         return new Key(KeyCodec.encodeRow(key), key);
+    }
+
+    /** Returns whether {@code other} also has the same representation. As in PostgreSQL, ON UPDATE acts on a change from 1.0 to 1.000. */
+    boolean isIdenticalTo(@Nullable Key other) {
+        return equals(other) && values.equals(Objects.requireNonNull(other).values);
     }
 
     long estimateHeapBytes() {

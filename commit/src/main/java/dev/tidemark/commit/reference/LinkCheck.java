@@ -88,9 +88,12 @@ final class LinkCheck {
             Key oldKey = link.findParentKey(oldRow);
             Key newKey = link.findParentKey(newRow);
             if (oldKey != null && !oldKey.equals(newKey)) {
-                Entry entry = markEntry(oldKey);
-                entry.parentDifference -= diff;
-                entry.restrictedCount += link.getAction(newRow) == ForeignKey.ReferentialAction.RESTRICT ? diff : 0;
+                markEntry(oldKey).parentDifference -= diff;
+            }
+            if (oldKey != null
+                    && link.getAction(newRow) == ForeignKey.ReferentialAction.RESTRICT
+                    && !oldKey.isIdenticalTo(newKey)) {
+                markEntry(oldKey).restrictedCount += diff;
             }
             if (newKey != null && !newKey.equals(oldKey)) {
                 markEntry(newKey).parentDifference += diff;

@@ -18,14 +18,18 @@ final class ChangeMerger {
     private final LongOpenHashSet keyHashes = new LongOpenHashSet(RETAINED_KEY_COUNT);
     private final LongOpenHashSet repeatedKeyHashes = new LongOpenHashSet();
 
+    /** The changes of the last call's keys that several statements may have changed, in order. */
+    private List<TableChanges> repeatedChanges = List.of();
+
     /** Returns the net changes of {@code effects}, which apply in order. They are valid until the next call. */
     ChangeCursor merge(List<EncodedEffect> effects) {
+        repeatedChanges = List.of();
         if (effects.size() == 1) {
             return new ChangeCursor(effects.getFirst().changes());
         }
         findRepeatedKeys(effects);
         concatenation.reset();
-        List<TableChanges> repeatedChanges = new ArrayList<>(0);
+        repeatedChanges = new ArrayList<>(0);
         for (EncodedEffect effect : effects) {
             if (repeatedKeyHashes.isEmpty()) {
                 concatenation.writeRaw(
@@ -48,6 +52,10 @@ final class ChangeMerger {
             concatenation.writeRaw(netChanges.getArray(), 0, netChanges.getLength());
         }
         return new ChangeCursor(concatenation.getArray(), concatenation.getLength());
+    }
+
+    List<TableChanges> getRepeatedChanges() {
+        return repeatedChanges;
     }
 
     private void findRepeatedKeys(List<EncodedEffect> effects) {

@@ -158,7 +158,13 @@ final class EntryWriter {
         }
         if (committedCount > 0) {
             builder.addPart(
-                    new TransactionRecords(request, result, timestamps.getFirst(), committedCount, getPartitionCount()),
+                    new TransactionRecords(
+                            request,
+                            result,
+                            state.catalog(),
+                            timestamps.getFirst(),
+                            committedCount,
+                            getPartitionCount()),
                     sizeBytes + (long) OUTCOME_BYTES * committedCount);
         }
         if (result.error() == null && stage != null) {

@@ -1,11 +1,13 @@
 package dev.tidemark.commit.sequencer;
 
+import dev.tidemark.commit.change.TransientRows;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.StatementChange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.ChangeCursor;
 import dev.tidemark.commit.protocol.EncodedEffect;
@@ -13,8 +15,13 @@ import dev.tidemark.commit.protocol.RecentWrites;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;
+import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TableDefinition;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Lays out the records of one log entry after another by partition. It reuses its buffers. One thread at a time uses it. */
 final class SectionWriter {
@@ -66,6 +73,19 @@ final class SectionWriter {
         }
         for (int tableId = findLowestTableId(changes); tableId != NO_TABLE; ) {
             tableId = addTableChanges(timestamp, tableId, changes, partitionCount);
+        }
+    }
+
+    /** Adds the changes of the rows that the transaction of the last {@link #addEffects} inserts and deletes. See {@link TransientRows#listChanges}. */
+    void addTransientRows(long timestamp, IntFunction<@Nullable TableDefinition> publishedTables, int partitionCount) {
+        List<StatementChange> changes = TransientRows.listChanges(merger.getRepeatedChanges(), publishedTables);
+        if (!changes.isEmpty()) {
+            Section section =
+                    getSection(Topology.getPartitionOfHash(HashCommon.mix(Long.hashCode(timestamp)), partitionCount));
+            section.startChanges(SystemTables.STATEMENT_CHANGES.id(), timestamp, changes.size());
+            for (int index = 0; index < changes.size(); index++) {
+                EncodedChange.write(section.bytes, changes.get(index).createInsertion(index));
+            }
         }
     }
 

@@ -4,8 +4,11 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.Limits;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Publications;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +83,9 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                     versions.isEmpty() ? null : versions.getLast().table();
             if (!Objects.equals(table, previous)) {
                 // The transaction that removes a table from a publication may have written to it before.
-                PublishedTable transitional = previous == null ? table : previous.combineWith(table);
+                PublishedTable transitional = previous != null
+                        ? previous.combineWith(table)
+                        : table != null && replacesPublishedTable(tableId, catalog) ? table.withCopiedRows() : table;
                 List<TableVersion> extended = new ArrayList<>(versions);
                 extended.add(new TableVersion(timestamp, transitional));
                 if (!Objects.equals(transitional, table)) {
@@ -90,6 +95,14 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
             }
         }
         return changed.equals(versionsByTableId) ? this : new FeedState(slots, changed);
+    }
+
+    private boolean replacesPublishedTable(int tableId, Catalog catalog) {
+        Publications publications = catalog.getPublications();
+        return publications.getFirstId(tableId) != tableId
+                && versionsByTableId.entrySet().stream()
+                        .anyMatch(versions -> versions.getValue().getLast().table() != null
+                                && publications.getFirstId(versions.getKey()) == publications.getFirstId(tableId));
     }
 
     /** Returns the oldest timestamp that a slot may read, or {@link Long#MAX_VALUE}. */
@@ -145,6 +158,9 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                 .filter(version -> version.table() != null && slot.includesTable(version.table()))
                 .findFirst()
                 .ifPresent(version -> timestamps.put(tableId, Math.max(restartTimestamp, version.timestamp() - 1))));
+        if (!timestamps.isEmpty()) {
+            timestamps.put(SystemTables.STATEMENT_CHANGES.id(), Collections.min(timestamps.values()));
+        }
         return timestamps;
     }
 

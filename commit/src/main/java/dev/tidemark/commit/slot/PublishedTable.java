@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasFullIdentity whether updates and deletions carry the whole old row instead of its key
  * @param addedKey the columns of a primary key that was added later, and so is not the key of the stored rows
+ * @param hasCopiedRows whether its net changes include the copy of a rewrite, so that only its statements' changes are delivered
  */
 public record PublishedTable(
         int id,
@@ -26,7 +27,8 @@ public record PublishedTable(
         List<PublishedColumn> columns,
         boolean hasFullIdentity,
         List<PublishedColumn> addedKey,
-        Map<String, Set<Publication.Operation>> operationsByPublication) {
+        Map<String, Set<Publication.Operation>> operationsByPublication,
+        boolean hasCopiedRows) {
     /** A visible column, at {@code index} in the stored rows. Rows from before it was added have {@code missingValue}. */
     public record PublishedColumn(
             int index, String name, SqlType type, @Nullable Object missingValue, boolean isKey) {
@@ -43,7 +45,11 @@ public record PublishedTable(
         Map<String, Set<Publication.Operation>> operations = new TreeMap<>(next.operationsByPublication);
         operationsByPublication.forEach((publicationName, earlier) ->
                 operations.merge(publicationName, earlier, (left, right) -> Set.copyOf(Sets.union(left, right))));
-        return new PublishedTable(id, next.name, next.columns, next.hasFullIdentity, next.addedKey, operations);
+        return new PublishedTable(id, next.name, next.columns, next.hasFullIdentity, next.addedKey, operations, false);
+    }
+
+    PublishedTable withCopiedRows() {
+        return new PublishedTable(id, name, columns, hasFullIdentity, addedKey, operationsByPublication, true);
     }
 
     /** Returns null if no publication includes {@code table}. */
@@ -75,6 +81,6 @@ public record PublishedTable(
                 : columns.stream()
                         .filter(column -> key.contains(column.index()))
                         .toList();
-        return new PublishedTable(table.id(), table.name(), columns, hasFullIdentity, addedKey, operations);
+        return new PublishedTable(table.id(), table.name(), columns, hasFullIdentity, addedKey, operations, false);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.feed;
 
 import com.google.common.base.Verify;
 import com.google.common.primitives.Longs;
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.FeedState;
 import dev.tidemark.commit.slot.PublishedTable;
@@ -14,7 +15,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.read.ClusterSource;
-import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.value.FeedPositions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * within a window. One thread uses it.
  *
  * <p>A transaction's deletions precede its updates, and those its insertions, so that a consumer frees a unique value before it uses it
- * again. Each kind is ordered by partition, table and key. Every change of the slot's tables takes a position, whether or not the
+ * again. Each {@link FeedPhase} is ordered by partition, table and key. Every change of the slot's tables takes a position, whether or not the
  * consumer receives it. Positions therefore follow from the log and any restart point alone.
  */
 public final class FeedReader implements AutoCloseable {
-    /** A larger transaction is counted, because its first message names its last position, and then read once for each operation. */
+    /** A larger transaction is counted, because its first message names its last position, and then read once for each phase. */
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
     private static final int CHANGE_OBJECT_BYTES = 128;
@@ -57,9 +57,9 @@ public final class FeedReader implements AutoCloseable {
     private long reservedBytes;
     private int bufferIndex;
 
-    /** Present during a transaction that exceeds the buffer: the number of changes of each operation that has yet to start. */
-    private @Nullable SortedMap<Operation, Long> unreadCounts;
-    /** The remaining changes of the operation that has started. */
+    /** Present during a transaction that exceeds the buffer: the number of changes of each phase that has yet to start. */
+    private @Nullable SortedMap<FeedPhase, Long> unreadCounts;
+    /** The remaining changes of the phase that has started. */
     private long unreadCount;
 
     FeedReader(
@@ -140,7 +140,7 @@ public final class FeedReader implements AutoCloseable {
             unreadCount--;
             return change;
         }
-        if (!(unreadCounts.pollFirstEntry() instanceof Map.Entry<Operation, Long> next)) {
+        if (!(unreadCounts.pollFirstEntry() instanceof Map.Entry<FeedPhase, Long> next)) {
             return null;
         }
         unreadCount = next.getValue();
@@ -189,7 +189,7 @@ public final class FeedReader implements AutoCloseable {
             memory.addBytes(byteCount - reservedBytes);
             reservedBytes = byteCount;
         }
-        buffered.sort(Comparator.comparing(KeyChange::getOperation));
+        buffered.sort(Comparator.comparing(KeyChange::phase));
         return byteCount <= MAX_BUFFERED_BYTES;
     }
 

@@ -1,20 +1,23 @@
 package dev.tidemark.gateway.feed;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.gateway.read.ChangePageCursor;
 import dev.tidemark.gateway.read.ClusterSource;
-import dev.tidemark.sql.catalog.Publication.Operation;
+import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of all partitions in a range of timestamps. One thread uses it. */
@@ -28,23 +31,20 @@ final class PartitionChanges implements AutoCloseable {
 
     /** The tables of one window, and where to read them. */
     record Scope(ClusterSource source, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
-        /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code operation}. */
-        PartitionChanges readChanges(long afterTimestamp, long timestamp, @Nullable Operation operation) {
+        /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code phase}. */
+        PartitionChanges readChanges(long afterTimestamp, long timestamp, @Nullable FeedPhase phase) {
             return new PartitionChanges(openCursors(
-                    afterTimestamp,
-                    timestamp,
-                    operation,
-                    Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount)));
+                    afterTimestamp, timestamp, phase, Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount)));
         }
 
-        /** Returns the number of changes at {@code timestamp}, for the operations that have any. */
-        SortedMap<Operation, Long> countChanges(long timestamp) {
-            SortedMap<Operation, Long> counts = new TreeMap<>();
+        /** Returns the number of changes at {@code timestamp}, for the phases that have any. */
+        SortedMap<FeedPhase, Long> countChanges(long timestamp) {
+            SortedMap<FeedPhase, Long> counts = new TreeMap<>();
             try (PartitionChanges counters = new PartitionChanges(openCursors(timestamp - 1, timestamp, null, 0))) {
                 Queue<ChangePageCursor> unfinished = new ArrayDeque<>(counters.cursors);
                 while (unfinished.poll() instanceof ChangePageCursor counter) {
                     if (counter.readPage() instanceof ChangePage page) {
-                        page.counts().forEach((operation, count) -> counts.merge(operation, count, Long::sum));
+                        page.counts().forEach((phase, count) -> counts.merge(phase, count, Long::sum));
                         unfinished.add(counter);
                     }
                 }
@@ -54,15 +54,28 @@ final class PartitionChanges implements AutoCloseable {
         }
 
         private List<ChangePageCursor> openCursors(
-                long afterTimestamp, long timestamp, @Nullable Operation operation, int pageBytes) {
-            List<Integer> tableIds = List.copyOf(tables.keySet());
+                long afterTimestamp, long timestamp, @Nullable FeedPhase phase, int pageBytes) {
+            List<Integer> tableIds = Stream.concat(
+                            Stream.of(SystemTables.STATEMENT_CHANGES.id()),
+                            tables.values().stream()
+                                    .filter(table -> !table.hasCopiedRows())
+                                    .map(PublishedTable::id))
+                    .toList();
+            Set<Integer> publishedIds = Set.copyOf(tables.keySet());
             Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys = Map.copyOf(
                     Maps.filterValues(Maps.transformValues(tables, PublishedTable::addedKey), key -> !key.isEmpty()));
             return IntStream.range(0, tables.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
                     .mapToObj(partition -> source.readChangePages(
                             partition,
                             cursor -> new WorkerProtocol.ReadChanges(
-                                    tableIds, addedKeys, operation, afterTimestamp, timestamp, pageBytes, cursor)))
+                                    tableIds,
+                                    publishedIds,
+                                    addedKeys,
+                                    phase,
+                                    afterTimestamp,
+                                    timestamp,
+                                    pageBytes,
+                                    cursor)))
                     .toList();
         }
     }

@@ -210,11 +210,15 @@ final class CommitRound {
                         : Map.of();
         long buildStartNanos = cluster.platform().getNanos();
         while (true) {
+            Catalog newCatalog = buildNewCatalog();
+            if (liveTransaction.getError() == null) {
+                liveTransaction.stageStatementChanges(newCatalog);
+            }
             CommitRequest request = RequestBuilder.build(
                     evaluator,
                     state.getArrivalTimestamp(),
                     outcomes.signBoundaries(),
-                    buildNewCatalog(),
+                    newCatalog,
                     mayFold,
                     reservations.addCatalogTimeout(reservation),
                     head,

@@ -30,8 +30,8 @@ final class BackupUpgrade {
                     "the backup has cluster version %d and the cluster only %d; restore it with a later release",
                     header.catalog().clusterVersion(), targetVersion);
         }
-        Catalog upgraded = CatalogUpgrade.upgradeBackup(
-                header.catalog(), backup.outcomeHorizon(), targetVersion, client.createSystemCatalog(coordinator));
+        Catalog upgraded =
+                CatalogUpgrade.upgradeBackup(header.catalog(), targetVersion, client.createSystemCatalog(coordinator));
         CatalogUpgrade.listWarnings(upgraded).forEach(warning -> System.err.println("warning: " + warning));
         return new BackupFile.Summary(
                 new BackupRecord.Header(header.timestamp(), upgraded, header.sequences()),

@@ -3,7 +3,7 @@ package dev.tidemark.sql.catalog;
 import dev.tidemark.core.SqlType;
 import java.util.List;
 
-/** The stored tables that every cluster has. */
+/** The stored tables that the system defines. */
 public final class SystemTables {
     /** Ids below this value are reserved. */
     public static final int FIRST_USER_ID = 16384;
@@ -25,6 +25,18 @@ public final class SystemTables {
             List.of(0),
             ColumnDefinition.of("table_id", SqlType.INT8),
             ColumnDefinition.of("timestamp", SqlType.INT8));
+
+    /** What the change feed delivers besides the net changes of transactions. The first publication adds it to the catalog. */
+    public static final TableDefinition STATEMENT_CHANGES = defineTable(
+            4,
+            "$statement_changes",
+            TableKind.HISTORY_ONLY,
+            List.of(0),
+            ColumnDefinition.of("index", SqlType.INT8),
+            ColumnDefinition.of("follows_rewrite", SqlType.BOOLEAN),
+            ColumnDefinition.of("table_id", SqlType.INT8),
+            ColumnDefinition.of("old_row", SqlType.BYTEA),
+            ColumnDefinition.of("new_row", SqlType.BYTEA));
 
     private SystemTables() {}
 

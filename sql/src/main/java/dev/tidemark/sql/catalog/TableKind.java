@@ -15,5 +15,7 @@ public enum TableKind {
     /** The output of a part of a materialized view, as the optimizer sees it. It is not among the stored tables. */
     VIEW_FRAGMENT,
     /** A table that a restore is loading. Clients cannot name it, and its rows may be as large as ADD COLUMN has made them. */
-    RESTORING
+    RESTORING,
+    /** Rows that are only inserted, and that replicas store only in their history. */
+    HISTORY_ONLY
 }

@@ -22,10 +22,11 @@ public final class DraftTables {
 
     private DraftTables() {}
 
-    /** Returns the tables of {@code changed} that {@code original} lacks. Those of materialized views get no rows before the commit. */
+    /** Returns the tables of {@code changed} that {@code original} lacks. Those of materialized views and of the change feed get no rows before the commit. */
     public static List<TableDefinition> listNewTables(Catalog original, Catalog changed) {
         return changed.tables().values().stream()
                 .filter(table -> table.kind() != TableKind.ACCUMULATION
+                        && table.kind() != TableKind.HISTORY_ONLY
                         && !original.tables().containsKey(table.id()))
                 .toList();
     }

@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Publication;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ final class PublicationEditor {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the catalog can have at most " + Limits.MAX_PUBLICATION_COUNT + " publications");
         }
+        editor.putTable(SystemTables.STATEMENT_CHANGES);
         putPublication(new Publication(
                 editor.allocateId(),
                 create.name(),

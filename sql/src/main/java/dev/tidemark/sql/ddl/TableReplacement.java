@@ -6,7 +6,6 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ForeignKey;
-import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -39,12 +38,6 @@ record TableReplacement(
         SystemCatalog systemCatalog) {
     /** Returns why {@code table} cannot be replaced, or null if it can. */
     static @Nullable String findObstacle(CatalogEditor catalog, TableDefinition table) {
-        for (Publication publication : catalog.getPublications().byName().values()) {
-            if (publication.includesTable(table)) {
-                // Its slots would deliver each row again, as an insertion.
-                return "publication \"" + publication.name() + "\" includes it";
-            }
-        }
         return new DependentViews(catalog, table).findUnplannableReader() instanceof ViewDefinition view
                 ? "view \"" + view.name() + "\" of an earlier release reads it"
                 : null;
@@ -82,9 +75,7 @@ record TableReplacement(
                                 && owner.tableId() == changed.id()
                         ? sequence.withOwner(new SequenceDefinition.Owner(id, owner.position(), owner.isBuiltIn()))
                         : sequence);
-        editor.setPublications(editor.getPublications()
-                .withFullIdentity(
-                        id, editor.getPublications().fullIdentityTableIds().contains(changed.id())));
+        editor.setPublications(editor.getPublications().withReplacedTable(changed.id(), id));
         PendingTables.removeUnusedKeyTables(editor, changed.id());
         for (TableDefinition child : editor.buildCatalog().listChildTables(changed.id())) {
             editor.putTable(child.withForeignKeys(child.foreignKeys().stream()

@@ -4,23 +4,15 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,7 +41,7 @@ class DebeziumTest extends ThreeNodeFixture {
                     "CREATE USER debezium READ WRITE REPLICATION",
                     "CREATE TABLE holds (id bigint PRIMARY KEY, reason text NOT NULL)",
                     "INSERT INTO holds SELECT -n, 'copied' FROM generate_series(1, " + SNAPSHOT_ROW_COUNT + ") n");
-            try (Connector connector = new Connector(1)) {
+            try (DebeziumConnector connector = new DebeziumConnector(cluster, 1, directory, this::applyEvent)) {
                 connector.applyEventsUntil(() -> !rowsByKey.isEmpty());
                 executeAll(
                         connection,
@@ -66,7 +58,7 @@ class DebeziumTest extends ThreeNodeFixture {
                     "ALTER TABLE holds ADD COLUMN weight int",
                     "UPDATE holds SET weight = -id",
                     "INSERT INTO holds VALUES (0, 'last', 0)");
-            try (Connector connector = new Connector(2)) {
+            try (DebeziumConnector connector = new DebeziumConnector(cluster, 2, directory, this::applyEvent)) {
                 connector.applyEventsUntil(() -> rowsByKey.containsKey("0"));
             }
             assertThat(rowsByKey)
@@ -86,67 +78,5 @@ class DebeziumTest extends ThreeNodeFixture {
             repeatedCount++;
         }
         rowsByKey.compute(key, (_, _) -> operation.equals("d") ? null : fields.get(3));
-    }
-
-    /** One run of the connector. Closing it sends SIGKILL, and then applies the events that it has already printed. */
-    private final class Connector implements AutoCloseable {
-        private final Process process;
-        private final BufferedReader output;
-        private final Path errorFile;
-
-        Connector(int nodeId) throws IOException {
-            Path configuration = directory.resolve("connector.properties");
-            Files.writeString(
-                    configuration,
-                    Files.readString(
-                                    Path.of(System.getProperty("tidemark.home"), "examples/debezium-source.properties"))
-                            + """
-                    database.port=%d
-                    database.user=debezium
-                    offset.storage.file.filename=%s
-                    offset.flush.interval.ms=0
-                    """.formatted(cluster.getSqlPort(nodeId), directory.resolve("offsets")));
-            errorFile = cluster.getLocalCluster().getDirectory().resolve("logs/debezium-" + nodeId + ".log");
-            process = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "-Xmx512m",
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            DebeziumProgram.class.getName(),
-                            configuration.toString())
-                    .redirectError(errorFile.toFile())
-                    .start();
-            output = process.inputReader(StandardCharsets.UTF_8);
-        }
-
-        void applyEventsUntil(BooleanSupplier condition) throws IOException {
-            while (!condition.getAsBoolean()) {
-                if (!tryApplyLine()) {
-                    throw new AssertionError("Debezium has exited: " + Files.readString(errorFile));
-                }
-            }
-        }
-
-        private boolean tryApplyLine() throws IOException {
-            String line = output.readLine();
-            if (line != null && line.startsWith(DebeziumProgram.EVENT_PREFIX)) {
-                applyEvent(Splitter.on('\t').splitToList(line.substring(DebeziumProgram.EVENT_PREFIX.length())));
-            }
-            return line != null;
-        }
-
-        @Override
-        public void close() throws IOException {
-            // The engine does not replace its offset file atomically, so it must first block on the full pipe.
-            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-            // Process.destroyForcibly would also close the pipe.
-            process.toHandle().destroyForcibly();
-            try (output) {
-                for (boolean hasLine = true; hasLine; ) {
-                    hasLine = tryApplyLine();
-                }
-            }
-        }
     }
 }

@@ -2,14 +2,12 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,22 +24,6 @@ class KnownRestoreIssuesTest {
             String typeName = insert.getParameterMetaData().getParameterTypeName(1);
 
             expectFailure("K179", () -> assertThat(typeName).isEqualTo("int4"));
-        }
-    }
-
-    @Test
-    void roundedDefaultIsNotUsedAfterTheBackupOfALaterRelease() throws Exception {
-        try (TestCluster target = TestCluster.start(1);
-                Connection connection = target.connect()) {
-            restoreBackup("rounded-default-0.4.0", target);
-            try {
-                executeAll(connection, "INSERT INTO tariffs (id) VALUES (1)");
-            } catch (SQLException e) {
-                assertThat(e.getSQLState()).isEqualTo("0A000");
-            }
-            long roundedCount = readLong(connection, "SELECT count(*) FROM tariffs WHERE rate <> 2.75");
-
-            expectFailure("K55", () -> assertThat(roundedCount).isZero());
         }
     }
 

@@ -93,4 +93,17 @@ class UpgradedDefinitionsTest {
 
         assertThat(queryText(connection, insertion)).isEqualTo("2.75");
     }
+
+    /** Nothing in this backup shows that release 0.2.0 has created its table. */
+    @Test
+    void roundedDefaultIsRefusedAfterTheBackupOfALaterRelease() throws Exception {
+        Path backup = Path.of("src", "test", "backups", "rounded-default-0.4.0.backup");
+        try (TestCluster target = TestCluster.start(1);
+                Connection restored = target.connect()) {
+            target.runBackupCommand("restore", backup.toAbsolutePath()).getSuccessfulOutput();
+
+            assertThatThrownBy(() -> executeAll(restored, "INSERT INTO tariffs (id) VALUES (1)"))
+                    .hasMessageContaining("ALTER TABLE tariffs ALTER rate SET DEFAULT 2.8");
+        }
+    }
 }

@@ -143,3 +143,20 @@ INSERT INTO uses_padded VALUES ('ab ', 1.50, 'ab  ')
 UPDATE padded SET amount = 1.500
 DELETE FROM padded
 SELECT * FROM uses_padded
+CREATE TABLE scales (amount numeric PRIMARY KEY, period interval UNIQUE, former numeric REFERENCES scales ON UPDATE CASCADE)
+CREATE TABLE cascaded (amount numeric PRIMARY KEY REFERENCES scales ON UPDATE CASCADE, rounded numeric(3, 1) REFERENCES scales ON UPDATE CASCADE, period interval REFERENCES scales (period) ON UPDATE SET NULL, kept numeric REFERENCES scales)
+CREATE TABLE nested (amount numeric REFERENCES cascaded ON UPDATE CASCADE)
+INSERT INTO scales VALUES (1.0, '1 mon', 1.0), (2.0, '2 mon', 1.00)
+INSERT INTO cascaded VALUES (1.0, 1, '1 mon', 1.0), (2.00, 2, '2 mon', 2)
+INSERT INTO nested VALUES (1), (2)
+UPDATE scales SET amount = amount, period = period
+SELECT amount::text, rounded::text, period::text, kept::text FROM cascaded
+UPDATE scales SET amount = 1.000, period = '30 days' WHERE amount = 1
+SELECT amount::text, former::text FROM scales
+SELECT amount::text, rounded::text, period::text, kept::text FROM cascaded
+SELECT amount::text FROM nested
+CREATE TABLE restricted (amount numeric REFERENCES scales ON UPDATE RESTRICT)
+INSERT INTO restricted VALUES (2)
+UPDATE scales SET amount = 2.0 WHERE amount = 2
+UPDATE scales SET amount = 2.000 WHERE amount = 2
+SELECT amount::text FROM scales

@@ -217,7 +217,9 @@ final class TableSet {
     /** Makes {@code batches} visible at {@code timestamp}, and becomes an owner of the runs that it uses. */
     void commitBatches(StoredTable table, List<DeltaBatch> batches, long timestamp) {
         List<Run> runs = Objects.requireNonNull(DeltaBatch.collectRuns(batches, table.getId()));
-        table.getKeyspace().commitDeltas(runs, timestamp);
+        if (table.storesRows()) {
+            table.getKeyspace().commitDeltas(runs, timestamp);
+        }
         table.getHistory().keyspace().commitDeltas(runs, timestamp);
         updater.commitBatches(table, batches, timestamp);
         backgroundChecks.recordStage(table, timestamp);

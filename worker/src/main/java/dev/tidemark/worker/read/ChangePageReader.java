@@ -2,13 +2,16 @@ package dev.tidemark.worker.read;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import dev.tidemark.commit.format.FeedPhase;
+import dev.tidemark.commit.format.StatementChange;
 import dev.tidemark.commit.protocol.ChangePage;
+import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.sql.catalog.Publication.Operation;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
@@ -32,7 +35,7 @@ final class ChangePageReader {
     private final PriorityQueue<Head> heads =
             new PriorityQueue<>(Comparator.comparingLong(Head::getTimestamp).thenComparingInt(Head::tableId));
 
-    private final long[] countsByOperation = new long[Operation.values().length];
+    private final long[] countsByPhase = new long[FeedPhase.values().length];
     private long visitCount;
     private boolean isExhausted;
 
@@ -104,7 +107,7 @@ final class ChangePageReader {
             }
         }
         return new ChangePage(
-                        Maps.toMap(List.of(Operation.values()), operation -> countsByOperation[operation.ordinal()]),
+                        Maps.toMap(List.of(FeedPhase.values()), phase -> countsByPhase[phase.ordinal()]),
                         Bytes.wrap(changes.toByteArray()))
                 .toResponse(
                         heads.stream()
@@ -124,19 +127,14 @@ final class ChangePageReader {
         if (isExhausted) {
             return false;
         }
-        byte[] @Nullable [] rows = new byte[2][];
-        DiffList.forEach(change.readValue(), (row, diff) -> rows[diff < 0 ? 0 : 1] = row);
-        if (rows[0] != null && rows[1] != null && !changesAddedKey(tableId, rows[0], rows[1])) {
-            // Whether a replica stores an update that changes nothing depends on how it has applied the transaction.
-            if (!Arrays.equals(rows[0], rows[1])) {
-                addChange(Operation.UPDATE, change.getTimestamp(), tableId, rows[0], rows[1]);
-            }
-        } else {
-            if (rows[0] != null) {
-                addChange(Operation.DELETE, change.getTimestamp(), tableId, rows[0], null);
-            }
-            if (rows[1] != null) {
-                addChange(Operation.INSERT, change.getTimestamp(), tableId, null, rows[1]);
+        @Nullable Row[] rows = new Row[2];
+        DiffList.forEach(change.readValue(), (row, diff) -> rows[diff < 0 ? 0 : 1] = Row.wrapEncoded(row));
+        if (tableId != SystemTables.STATEMENT_CHANGES.id()) {
+            addRowChange(change.getTimestamp(), null, tableId, rows[0], rows[1]);
+        } else if (rows[1] != null) {
+            StatementChange logged = StatementChange.decodeInsertion(rows[1]);
+            if (request.publishedIds().contains(logged.tableId())) {
+                addRowChange(change.getTimestamp(), logged.phase(), logged.tableId(), logged.oldRow(), logged.newRow());
             }
         }
         isExhausted = changes.getLength() > request.maxPageBytes()
@@ -144,20 +142,29 @@ final class ChangePageReader {
         return true;
     }
 
-    private boolean changesAddedKey(int tableId, byte[] oldRow, byte[] newRow) {
-        if (!(request.addedKeys().get(tableId) instanceof List<PublishedTable.PublishedColumn> key)) {
-            return false;
+    /** {@code phase} is null for a net change. */
+    private void addRowChange(
+            long timestamp, @Nullable FeedPhase phase, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
+        if (oldRow != null && newRow != null && changesAddedKey(tableId, oldRow, newRow)) {
+            addRowChange(timestamp, phase, tableId, oldRow, null);
+            addRowChange(timestamp, phase, tableId, null, newRow);
+            return;
         }
-        Row before = Row.wrapEncoded(oldRow);
-        Row after = Row.wrapEncoded(newRow);
-        return key.stream().anyMatch(column -> !Objects.equals(column.getValue(before), column.getValue(after)));
+        // Whether a replica stores an update that changes nothing depends on how it has applied the transaction.
+        if (Arrays.equals(oldRow == null ? null : oldRow.getEncoded(), newRow == null ? null : newRow.getEncoded())) {
+            return;
+        }
+        KeyChange change = phase == null
+                ? new KeyChange(timestamp, tableId, oldRow, newRow)
+                : new KeyChange(timestamp, phase, tableId, oldRow, newRow);
+        countsByPhase[change.phase().ordinal()]++;
+        if (request.maxPageBytes() > 0 && (request.phase() == null || request.phase() == change.phase())) {
+            ChangePage.writeChange(changes, change);
+        }
     }
 
-    private void addChange(
-            Operation operation, long timestamp, int tableId, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
-        countsByOperation[operation.ordinal()]++;
-        if (request.maxPageBytes() > 0 && (request.operation() == null || request.operation() == operation)) {
-            ChangePage.writeChange(changes, timestamp, tableId, oldRow, newRow);
-        }
+    private boolean changesAddedKey(int tableId, Row oldRow, Row newRow) {
+        return request.addedKeys().get(tableId) instanceof List<PublishedTable.PublishedColumn> key
+                && key.stream().anyMatch(column -> !Objects.equals(column.getValue(oldRow), column.getValue(newRow)));
     }
 }

@@ -201,6 +201,11 @@ public final class StoredTable implements DeltaTarget {
         return definition.kind() == TableKind.ACCUMULATION;
     }
 
+    /** Returns false if changes go only to the history. */
+    public boolean storesRows() {
+        return definition.kind() != TableKind.HISTORY_ONLY;
+    }
+
     /** Returns whether every change must retract the stored row with its key. Other tables are also overwritten. */
     public boolean hasExactChanges() {
         return definition.kind() == TableKind.BASE || definition.kind() == TableKind.UNIQUE_KEYS;
@@ -239,6 +244,8 @@ public final class StoredTable implements DeltaTarget {
             diffList.reset();
             if (isAdditive()) {
                 rows.add(key, timestamp, Objects.requireNonNull(newValue));
+            } else if (!storesRows()) {
+                DiffList.write(diffList, Objects.requireNonNull(newValue), 1);
             } else {
                 if (change.oldRow() != null) {
                     isValid &= mayRetractRow(key, change.oldRow());
@@ -402,7 +409,7 @@ public final class StoredTable implements DeltaTarget {
                                 : KeyspaceOptions.Retention.UNTIL_EXPIRY);
             case VIEW_FRAGMENT ->
                 throw new IllegalArgumentException("view fragment " + definition.name() + " is not stored");
-            case BASE, RESTORING, UNIQUE_KEYS, SYSTEM ->
+            case BASE, RESTORING, UNIQUE_KEYS, SYSTEM, HISTORY_ONLY ->
                 new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS);
         };
     }

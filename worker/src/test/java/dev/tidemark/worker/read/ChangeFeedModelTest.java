@@ -211,7 +211,7 @@ class ChangeFeedModelTest {
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.ReadChanges(
-                    tableIds, Map.of(), null, afterTimestamp, timestamp, pageBytes, cursors.getFirst());
+                    tableIds, Set.of(), Map.of(), null, afterTimestamp, timestamp, pageBytes, cursors.getFirst());
             WorkerProtocol.Rows response = new ChangePageReader(request, -1).readPage(replica);
             for (ByteReader page = new ByteReader(
                             ChangePage.fromResponse(response).changes().getArray());
