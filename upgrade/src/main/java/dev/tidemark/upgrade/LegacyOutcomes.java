@@ -1,5 +1,7 @@
 package dev.tidemark.upgrade;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeRow;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -29,6 +31,9 @@ final class LegacyOutcomes implements AutoCloseable {
     private static final String TIMED_PREFIX = "timed:";
     private static final String RESTORE_SESSION_PREFIX = "restore-";
 
+    /** The gateway of a session may have left the cluster since. */
+    private static final Set<Integer> POSSIBLE_FORMER_NODE_IDS = ContiguousSet.closed(1, 32);
+
     private final Coordinator coordinator;
     private final Cancellation cancellation;
     private final HistoryHold hold;
@@ -48,7 +53,8 @@ final class LegacyOutcomes implements AutoCloseable {
     boolean ranRelease2() {
         return horizon.getGapTimestamp() > 0
                 || Stream.concat(
-                                coordinator.getTopology().nodes().keySet().stream()
+                                Sets.union(coordinator.getTopology().nodes().keySet(), POSSIBLE_FORMER_NODE_IDS)
+                                        .stream()
                                         .map(nodeId -> nodeId + "-"),
                                 Stream.of(RESTORE_SESSION_PREFIX))
                         .anyMatch(this::hasSessionOutcome);

@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.workload.benchmark.CapacityCommand;
 import dev.tidemark.workload.benchmark.CompareCommand;
+import dev.tidemark.workload.benchmark.RunFeedCommand;
 import dev.tidemark.workload.benchmark.RunLoginsCommand;
 import dev.tidemark.workload.benchmark.RunMicroCommand;
 import dev.tidemark.workload.client.ErrorClass;
@@ -54,6 +55,7 @@ public final class WorkloadCommand {
             subcommands = {
                 CapacityCommand.class,
                 RunDispatchCommand.class,
+                RunFeedCommand.class,
                 RunStatementsCommand.class,
                 RunFreightCommand.class,
                 RunHistoryCommand.class,

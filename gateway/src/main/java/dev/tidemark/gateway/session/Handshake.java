@@ -62,9 +62,6 @@ final class Handshake {
         activity.startTerminationTimer(TIMEOUT_MILLIS, TIMEOUT);
         StartupPacket.Startup startup = readStartup();
         Map<String, String> parameters = startup.parameters();
-        if (isPgBouncer(parameters)) {
-            activity.markPooled();
-        }
         negotiateVersion(startup);
         String userName = parameters.getOrDefault("user", "");
         if (userName.isEmpty()) {
@@ -88,8 +85,14 @@ final class Handshake {
                     .withHint("The only database is \"" + DATABASE_NAME + "\".")
                     .toException();
         }
-        SessionSettings settings =
-                new SessionSettings(collectDefaults(catalog, user, parameters), isPgBouncer(parameters));
+        Map<String, String> defaults = collectDefaults(catalog, user, parameters);
+        boolean isPooled = isPgBouncer(parameters) || "on".equals(defaults.get(Setting.POOLED.getKey()));
+        if (isPooled) {
+            activity.markPooled();
+            defaults.put(Setting.POOLED.getKey(), "on");
+        }
+        defaults.put(Setting.SESSION_ID.getKey(), activity.getSessionId());
+        SessionSettings settings = new SessionSettings(defaults, isPooled);
         if (settings.getValues().getValue(Setting.REPLICATION).equals("on")) {
             SlotClient.checkPrivilege(user);
         }
@@ -224,7 +227,6 @@ final class Handshake {
         defaults.putAll(user.settings());
         defaults.replaceAll(Setting::parseStoredDefault);
         defaults.putAll(StartupOptions.parseSettings(parameters));
-        defaults.put(Setting.SESSION_ID.getKey(), activity.getSessionId());
         defaults.put(Setting.BACKEND_PID.getKey(), Integer.toString(activity.getProcessId()));
         defaults.put(Setting.SESSION_AUTHORIZATION.getKey(), user.name());
         defaults.put(Setting.IS_SUPERUSER.getKey(), user.role() == UserDefinition.Role.ADMINISTRATOR ? "on" : "off");

@@ -88,6 +88,12 @@ public final class SessionSettings {
             roleCheck.accept(value);
         }
         Setting.checkSessionScope(key);
+        if (key.equals(Setting.POOLED.getKey())) {
+            throw new SqlException(
+                    SqlState.CANT_CHANGE_RUNTIME_PARAM,
+                    "parameter \"" + key
+                            + "\" cannot be changed after the login; set it with ALTER USER or ALTER SYSTEM");
+        }
         String canonical = value == null ? defaults.assigned().get(key) : Setting.parseValue(key, value);
         SettingValues changed = current.withValue(key, canonical);
         if (key.equals(Setting.TRANSACTION_READ_ONLY.getKey())) {

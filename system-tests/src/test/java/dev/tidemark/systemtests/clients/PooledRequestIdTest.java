@@ -64,6 +64,23 @@ class PooledRequestIdTest extends AtomicModeFixture {
         assertIdIsUnused();
     }
 
+    /** The startup packets of other poolers equal those of libpq. */
+    @Test
+    void userThatIsDeclaredPooledSetsAnIdOnlyInsideBegin() throws SQLException {
+        executeAll(administrator, "CREATE USER shared READ WRITE", "ALTER USER shared SET tidemark.pooled = true");
+        owner.close();
+        owner = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/tidemark?user=shared".formatted(cluster.getSqlPort(1)));
+
+        assertThatThrownBy(() -> executeAll(owner, "SET tidemark.pooled = off"))
+                .hasFieldOrPropertyWithValue("SQLState", "55P02");
+        assertThat(listRows(owner, "SHOW tidemark.session_id").getFirst().getFirst())
+                .startsWith("pooled-");
+        assertThatThrownBy(() -> executeWithId(UPDATE)).hasFieldOrPropertyWithValue("SQLState", "25P01");
+        assertIdIsUnused();
+        assertThat(listRows(other, "SHOW tidemark.pooled")).containsExactly(List.of("on"));
+    }
+
     @Test
     void sessionOutcomesOfAServerConnectionAreUnknown() throws SQLException {
         owner.setAutoCommit(true);

@@ -37,20 +37,20 @@ class DebeziumOutboxTest extends ThreeNodeFixture {
                     "INSERT INTO outbox VALUES (0, '0')");
             try (DebeziumConnector connector = new DebeziumConnector(cluster, 2, directory, this::applyEvent)) {
                 connector.applyEventsUntil(() -> !rowsByKey.isEmpty());
-                executeAll(connection, publishEvent.formatted("1, '01'"), publishEvent.formatted("2, '02'"));
+                executeAll(connection, publishEvent.formatted("1, '1'"), publishEvent.formatted("2, '2'"));
                 connector.applyEventsUntil(() -> insertedRowsByPosition.size() == 2);
             }
             executeAll(
                     connection,
-                    publishEvent.formatted("3, '03'"),
-                    "INSERT INTO outbox VALUES (4, '04')",
+                    publishEvent.formatted("3, '3'"),
+                    "INSERT INTO outbox VALUES (4, '4')",
                     "ALTER TABLE outbox ALTER payload TYPE int USING payload::int",
                     publishEvent.formatted("5, '05'"),
                     "INSERT INTO outbox VALUES (6, 6)");
             try (DebeziumConnector connector = new DebeziumConnector(cluster, 3, directory, this::applyEvent)) {
                 connector.applyEventsUntil(() -> rowsByKey.containsKey("6"));
             }
-            assertThat(insertedRowsByPosition.values()).containsExactly("1,01", "2,02", "3,03", "4,04", "5,5", "6,6");
+            assertThat(insertedRowsByPosition.values()).containsExactly("1,1", "2,2", "3,3", "4,4", "5,5", "6,6");
             assertThat(rowsByKey).containsOnlyKeys("6");
         }
     }

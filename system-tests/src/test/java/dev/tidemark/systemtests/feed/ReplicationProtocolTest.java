@@ -198,7 +198,7 @@ class ReplicationProtocolTest {
         }
     }
 
-    /** The rows of such a table are stored by a hidden id, so two changes of one transaction can have the same visible key. */
+    /** Adding the key rewrites the published table. */
     @ParameterizedTest
     @ValueSource(ints = {50, 70_000})
     void changesOfAnAddedPrimaryKeyApplyInOrder(int rowCount) throws Exception {

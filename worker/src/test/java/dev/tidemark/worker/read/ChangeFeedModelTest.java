@@ -7,12 +7,14 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.RestartPoint;
 import dev.tidemark.commit.slot.Slot;
 import dev.tidemark.commit.slot.SlotChange;
@@ -21,6 +23,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Conditions;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.Publications;
@@ -55,6 +58,8 @@ class ChangeFeedModelTest {
     private final NavigableMap<Integer, TableDefinition> tables = new TreeMap<>();
     private final Map<Integer, NavigableMap<Long, Row>> rowsByTableId = new HashMap<>();
     private final List<KeyChange> expected = new ArrayList<>();
+
+    private final Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys = new HashMap<>();
 
     @AutoClose
     private final TestReplica replica = new TestReplica();
@@ -136,6 +141,29 @@ class ChangeFeedModelTest {
                                 assertThat(refusal.getResponse()).isInstanceOf(WorkerProtocol.HistoryDiscarded.class));
     }
 
+    /** Such a table is stored by a hidden id, so another row can take the former value of its key. */
+    @Test
+    void updateOfAnAddedKeyIsADeletionAndAnInsertion() throws IOException {
+        createSlot();
+        createTable();
+        int tableId = tables.firstKey();
+        List<Row> rows = List.of(Row.of(1L, 0L, 5L, "a"), Row.of(1L, 0L, 5L, "b"), Row.of(1L, 0L, 6L, "b"));
+        long start = log.getLastTimestamp();
+        for (int index = 0; index < rows.size(); index++) {
+            log.addChanges(
+                    tableId,
+                    List.of(new RowChange(
+                            KeyCodec.encode(1L), index == 0 ? null : rows.get(index - 1), rows.get(index))));
+            appendEntry();
+        }
+        addedKeys.put(
+                tableId, List.of(new PublishedTable.PublishedColumn(TestSchema.AMOUNT, "", SqlType.INT8, null, true)));
+
+        assertThat(readChanges(List.of(tableId), start, log.getLastTimestamp(), 1))
+                .extracting(KeyChange::phase)
+                .containsExactly(FeedPhase.INSERT, FeedPhase.UPDATE, FeedPhase.DELETE, FeedPhase.INSERT);
+    }
+
     private void writeRows(Random random) {
         for (int count = 1 + random.nextInt(5); count > 0; count--) {
             for (int tableId : tables.keySet()) {
@@ -211,7 +239,7 @@ class ChangeFeedModelTest {
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.ReadChanges(
-                    tableIds, Set.of(), Map.of(), null, afterTimestamp, timestamp, pageBytes, cursors.getFirst());
+                    tableIds, Set.of(), addedKeys, null, afterTimestamp, timestamp, pageBytes, cursors.getFirst());
             WorkerProtocol.Rows response = new ChangePageReader(request, -1).readPage(replica);
             for (ByteReader page = new ByteReader(
                             ChangePage.fromResponse(response).changes().getArray());
