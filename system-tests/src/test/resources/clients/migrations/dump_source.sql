@@ -1,3 +1,14 @@
+CREATE TYPE "Mode" AS ENUM ('road', 'sea');
+ALTER TYPE "Mode" ADD VALUE 'rail' BEFORE 'sea';
+CREATE DOMAIN distance AS numeric(6, 1) NOT NULL DEFAULT 1 CONSTRAINT positive CHECK (VALUE > 0);
+CREATE TABLE lanes (mode "Mode" PRIMARY KEY DEFAULT 'road', length distance, transfers "Mode"[] DEFAULT '{rail}', CHECK (mode <> 'sea' OR length > 9));
+CREATE VIEW land_lanes AS SELECT mode, length::distance FROM lanes WHERE mode IN ('road', 'rail');
+INSERT INTO lanes VALUES ('sea', 10, '{road,rail}'), ('rail', DEFAULT, NULL);
+COMMENT ON TYPE "Mode" IS 'of transport';
+COMMENT ON DOMAIN distance IS 'in km';
+COMMENT ON CONSTRAINT positive ON DOMAIN distance IS 'no loops';
+COMMENT ON COLUMN lanes.length IS 'one way';
+COMMENT ON CONSTRAINT lanes_pkey ON lanes IS 'one lane a mode';
 CREATE SEQUENCE tender_numbers START WITH 100 INCREMENT BY 50;
 CREATE TABLE carriers (id serial PRIMARY KEY, name varchar(40) NOT NULL UNIQUE, rate numeric(5, 2) DEFAULT 1 CHECK (rate > 0), tags text[],
     code text GENERATED ALWAYS AS (upper(name)) STORED);

@@ -25,6 +25,7 @@ def define_tables(has_prices):
         metadata,
         sa.Column("id", sa.BigInteger, sa.Identity(start=100), primary_key=True),
         sa.Column("carrier_id", sa.ForeignKey("carriers.id", ondelete="CASCADE"), index=True),
+        sa.Column("status", sa.Enum("open", "won", name="tender_status"), server_default="open", comment="prices" if has_prices else "bids"),
         *([sa.Column("price", sa.Integer, nullable=False, server_default="150")] if has_prices else []),
     )
     return metadata

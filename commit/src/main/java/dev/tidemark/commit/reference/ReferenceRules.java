@@ -163,7 +163,7 @@ public final class ReferenceRules {
     public Set<String> collectSettings() {
         return links.stream()
                 .filter(Link::changesChildren)
-                .flatMap(link -> link.getChild().checks().stream())
+                .flatMap(link -> link.getChild().listAllChecks().stream())
                 .flatMap(check -> Expressions.collectSettings(check.predicate()).stream())
                 .collect(Collectors.toSet());
     }

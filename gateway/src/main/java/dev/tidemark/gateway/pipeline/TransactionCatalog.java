@@ -12,6 +12,7 @@ import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.ddl.DraftTables;
 import dev.tidemark.sql.ddl.EmptyWrites;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -105,7 +106,11 @@ final class TransactionCatalog {
             if (repeated.nextId() != effect.nextId()
                     || (repeated.catalog() == null) != (effect.catalog() == null)
                     || repeated.writes().size() != effect.writes().size()
-                    || !repeated.notices().equals(effect.notices())) {
+                    || !repeated.notices().equals(effect.notices())
+                    // Parameters and COPY data have been converted with the labels.
+                    || (effect.catalog() instanceof Catalog earlier
+                            && repeated.catalog() instanceof Catalog later
+                            && !UserTypes.haveSameValues(earlier, later))) {
                 throw createConflict();
             }
             effect = repeated;

@@ -5,6 +5,7 @@ import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.PublishedTable.PublishedColumn;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.feed.FeedTransaction;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.sql.catalog.Publication.Operation;
@@ -129,6 +130,10 @@ final class PgOutputEncoder {
 
     /** As in PostgreSQL, it has no position, because each stream sends it again. */
     private void writeRelation(PublishedTable table) {
+        table.columns().stream()
+                .map(PublishedColumn::type)
+                .filter(type -> type.userType() != null)
+                .forEach(this::writeType);
         beginMessage(0, 'R');
         buffer.writeFixedInt(table.id());
         writeName(QualifiedName.PUBLIC_SCHEMA);
@@ -141,6 +146,14 @@ final class PgOutputEncoder {
             buffer.writeFixedInt(column.type().getOid());
             buffer.writeFixedInt(TypeNames.getTypeModifier(column.type()));
         }
+        endMessage();
+    }
+
+    private void writeType(SqlType type) {
+        beginMessage(0, 'Y');
+        buffer.writeFixedInt(type.getOid());
+        writeName(QualifiedName.PUBLIC_SCHEMA);
+        writeName((type.isArray() ? "_" : "") + type.getCatalogName());
         endMessage();
     }
 

@@ -80,14 +80,16 @@ final class CommandExecutor {
             case SessionCommand.ResetAll _ -> settings.resetAll(machine.getPosition());
             case SessionCommand.Prepare prepare ->
                 store.addStatement(
-                        prepare.name(), preparer.prepareStatement(prepare.statement(), prepare.parameterTypes()));
+                        prepare.name(),
+                        preparer.prepareStatement(
+                                prepare.statement(), preparer.resolveTypes(prepare.parameterTypes())));
             case SessionCommand.Deallocate deallocate -> deallocateStatement(deallocate.name());
             case SessionCommand.CheckRelations check -> preparer.checkRelations(check);
             case SessionCommand.SetOwner set -> {
                 preparer.checkRelations(set.check());
                 resources.sendNotice(
                         MessageWriter.Severity.NOTICE,
-                        SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "relations have no owner, skipping"));
+                        SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "relations and types have no owner, skipping"));
             }
             case SessionCommand.Close close -> closePortal(close.name());
             case SessionCommand.Discard(boolean all) when all -> discardAll();

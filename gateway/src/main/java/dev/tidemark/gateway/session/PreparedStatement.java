@@ -189,7 +189,9 @@ final class PreparedStatement {
     /** Keeps the converted literals while their types stay the same, and otherwise reads them from the text from then on. */
     private CompiledStatement replanNormalized(Catalog catalog) {
         List<SqlType> literalTypes = compiled.planned().parameterTypes();
+        // The label of an enum may belong to DDL that was rolled back.
         if (!literalTypes.isEmpty()
+                && literalTypes.stream().allMatch(type -> type.userType() == null)
                 && LiteralNormalizer.normalize(text) instanceof LiteralNormalizer.Normalized normalized) {
             try {
                 CompiledStatement replanned =

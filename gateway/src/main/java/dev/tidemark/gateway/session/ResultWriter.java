@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
@@ -28,10 +29,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Sends the results of portals. Rows stream: the cursor advances only as fast as the client reads. */
 final class ResultWriter {
@@ -148,12 +152,20 @@ final class ResultWriter {
             CopyWriter format = formats.get();
             sendDescription(portal);
             writer.writeCopyOutResponse(copy.columns().size(), copy.options().format() == CopyOptions.Format.BINARY);
-            writeCopyData(format.formatHeader());
+            // As in PostgreSQL, the binary header shares its message with what follows, and psycopg relies on that.
+            Queue<byte[]> unsentHeader = new ConcurrentLinkedQueue<>();
+            if (copy.options().format() == CopyOptions.Format.BINARY) {
+                unsentHeader.add(format.formatHeader());
+            } else {
+                writeCopyData(format.formatHeader());
+            }
+            UnaryOperator<byte[]> prependHeader =
+                    data -> unsentHeader.poll() instanceof byte[] header ? Bytes.concat(header, data) : data;
             long rowCount = streamRows(portal, rows, 0, target -> {
                 CopyWriter rowFormat = formats.get();
-                return row -> target.writeCopyData(rowFormat.formatRow(row));
+                return row -> target.writeCopyData(prependHeader.apply(rowFormat.formatRow(row)));
             });
-            writeCopyData(format.formatTrailer());
+            writeCopyData(prependHeader.apply(format.formatTrailer()));
             writer.writeSignal(Signal.COPY_DONE);
             sendCompletion(portal, rowCount);
         }

@@ -10,6 +10,7 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.EnumValues;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,10 +96,14 @@ final class StatementDigests {
     static long computeDigest(Login login, Portal portal, @Nullable HashCode dataHash) {
         ByteWriter writer = writeUserAndText(login, portal.getStatement().getTextHash());
         for (int index = 0; index < portal.getStatement().getParameterTypes().size(); index++) {
+            Object value = portal.getParameters().get(index);
+            // A resubmission that can no longer be planned reads an enum as text.
+            boolean isEnum =
+                    portal.getStatement().getParameterTypes().get(index).userType() != null;
             writeParameter(
                     writer,
                     portal.findUntypedText(index),
-                    portal.getParameters().get(index));
+                    isEnum && value instanceof String text ? EnumValues.getLabel(text) : value);
         }
         if (dataHash != null) {
             writer.writeBytes(dataHash.asBytes());

@@ -13,6 +13,7 @@ import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.ddl.RelationChecks;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
@@ -137,7 +138,7 @@ final class StatementPreparer {
         }
         List<SqlType> declaredTypes = new ArrayList<>(declaredOids.length);
         for (int oid : declaredOids) {
-            SqlType type = isDeclared(oid) ? TypeNames.findType(oid) : SqlType.UNKNOWN;
+            SqlType type = isDeclared(oid) ? findType(oid) : SqlType.UNKNOWN;
             if (type == null) {
                 throw SqlException.createUnsupported(
                         "a parameter of the type with OID " + Integer.toUnsignedString(oid));
@@ -145,6 +146,29 @@ final class StatementPreparer {
             declaredTypes.add(type);
         }
         return prepareParsed(statements.getFirst(), planBytes, declaredTypes, declaredOids);
+    }
+
+    private @Nullable SqlType findType(int oid) {
+        if (TypeNames.findType(oid) instanceof SqlType builtIn) {
+            return builtIn;
+        }
+        return UserTypes.findType(getCatalog(), oid) instanceof SqlType type
+                ? type
+                : UserTypes.findType(resources.catalog().resolveCatalog(refreshCatalog()), oid);
+    }
+
+    /** Returns the types of the parameters that PREPARE declares. */
+    List<SqlType> resolveTypes(List<SqlType> declaredTypes) {
+        return declaredTypes.stream()
+                .map(type -> UserTypes.isReference(type)
+                        ? UserTypes.resolveParameterType(resources.catalog().resolveCatalog(refreshCatalog()), type)
+                        : type)
+                .toList();
+    }
+
+    /** Returns the definitions that the next statement sees, unless another gateway has changed them. */
+    private Catalog getCatalog() {
+        return resources.catalog().resolveCatalog(resources.coordinator().getCatalog());
     }
 
     private PreparedStatement prepareParsed(
@@ -214,15 +238,15 @@ final class StatementPreparer {
             return null;
         }
         try {
-            CompiledStatement compiled = planCache.getPlan(
-                    normalized.text(),
-                    normalized.parameterTypes(),
-                    resources.catalog().resolveCatalog(resources.coordinator().getCatalog()));
+            Catalog catalog = getCatalog();
+            CompiledStatement compiled = planCache.getPlan(normalized.text(), normalized.parameterTypes(), catalog);
             List<SqlType> types = compiled.planned().parameterTypes();
             @Nullable Object[] values = new Object[types.size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] =
-                        ValueFormats.parseText(normalized.parameterTexts().get(index), types.get(index), getZone());
+                values[index] = ValueFormats.parseText(
+                        normalized.parameterTexts().get(index),
+                        UserTypes.toInputType(catalog, types.get(index)),
+                        getZone());
             }
             Row literals = Row.of(values);
             literals.compactArrays();
@@ -274,15 +298,34 @@ final class StatementPreparer {
             byte[] bytes = bind.parameters()[index];
             try {
                 if (bytes != null) {
-                    values[index] = bind.parameterFormats().isBinary(index)
-                            ? ValueFormats.parseBinary(bytes, 0, bytes.length, types.get(index))
-                            : ValueFormats.parseText(bytes, 0, bytes.length, types.get(index), getZone());
+                    values[index] =
+                            parseParameter(bytes, bind.parameterFormats().isBinary(index), types.get(index));
                 }
             } catch (SqlException e) {
                 throw e.getError().withContext("parameter $" + (index + 1)).toException();
             }
         }
         return Row.of(values);
+    }
+
+    private Object parseParameter(byte[] bytes, boolean isBinary, SqlType type) {
+        if (type.userType() == null) {
+            return parseBytes(bytes, isBinary, type);
+        }
+        try {
+            return parseBytes(bytes, isBinary, UserTypes.toInputType(getCatalog(), type));
+        } catch (SqlException e) {
+            // Another gateway may have added the label.
+            e.throwIfAbort();
+            return parseBytes(
+                    bytes, isBinary, UserTypes.toInputType(resources.catalog().resolveCatalog(refreshCatalog()), type));
+        }
+    }
+
+    private Object parseBytes(byte[] bytes, boolean isBinary, SqlType type) {
+        return isBinary
+                ? ValueFormats.parseBinary(bytes, 0, bytes.length, type)
+                : ValueFormats.parseText(bytes, 0, bytes.length, type, getZone());
     }
 
     void checkRelations(SessionCommand.CheckRelations command) {

@@ -47,6 +47,7 @@ VARIADIC: 'variadic'; VARYING: 'varying'; VERBOSE: 'verbose'; VIEW: 'view'; WHEN
 WINDOW: 'window'; WITH: 'with'; WITHOUT: 'without'; WORK: 'work'; WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
 DATABASE: 'database'; GRANT: 'grant'; NOLOGIN: 'nologin'; PRIVILEGES: 'privileges'; RESTRICTED: 'restricted'; REVOKE: 'revoke';
 SCHEMA: 'schema'; SEQUENCES: 'sequences'; STORED: 'stored'; VIRTUAL: 'virtual';
+AFTER: 'after'; BEFORE: 'before'; DOMAIN: 'domain'; ENUM: 'enum';
 OWNED: 'owned'; OWNER: 'owner'; SEQUENCE: 'sequence';
 ACTION: 'action'; INITIALLY: 'initially'; MATCH: 'match'; SIMPLE: 'simple'; VALID: 'valid'; VALIDATE: 'validate';
 CURRENT: 'current'; FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; MATCHED: 'matched'; MERGE: 'merge';

@@ -72,6 +72,17 @@ definition
     | (GRANT privilegeList TO | REVOKE privilegeList FROM) identifier (',' identifier)*  # grantRoles
     | ALTER SYSTEM (SET settingAssignment | RESET qualifiedName)                      # alterSystem
     | publicationStatement                                                            # publicationDefinition
+    | typeStatement                                                                   # typeDefinition
+    | COMMENT ON ((TABLE | COLUMN | INDEX | MATERIALIZED? VIEW | SEQUENCE | TYPE | DOMAIN) | CONSTRAINT identifier ON DOMAIN?)
+        qualifiedName IS (STRING | NULL)                                              # comment
+    ;
+
+typeStatement
+    : CREATE TYPE qualifiedName AS ENUM '(' (STRING (',' STRING)*)? ')'               # createEnum
+    | CREATE DOMAIN qualifiedName AS? typeName columnConstraint*                      # createDomain
+    | ALTER TYPE qualifiedName ADD VALUE ifNotExists? STRING ((BEFORE | AFTER) STRING)?  # addLabel
+    | ALTER TYPE qualifiedName RENAME TO identifier                                   # renameType
+    | DROP (TYPE | DOMAIN) ifExists? qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?  # dropTypes
     ;
 
 publicationStatement
@@ -152,9 +163,8 @@ sessionCommand
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
     | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
     | SET (SESSION | local=LOCAL)? ROLE (identifier | STRING)                         # setRole
-    | ALTER (TABLE | SEQUENCE | MATERIALIZED? VIEW) qualifiedName
+    | ALTER (TABLE | SEQUENCE | MATERIALIZED? VIEW | TYPE | DOMAIN) qualifiedName
         OWNER TO (identifier | CURRENT_USER | SESSION_USER | CURRENT_ROLE)            # setOwner
-    | COMMENT ON (TABLE | COLUMN | INDEX | MATERIALIZED? VIEW | SEQUENCE) qualifiedName IS (STRING | NULL)  # comment
     | RESET settingName                                                               # reset
     | SHOW settingName                                                                # show
     | PREPARE identifier ('(' typeName (',' typeName)* ')')? AS plannable             # prepare
@@ -305,5 +315,6 @@ unreservedKeyword
     | CURRENT | FOLLOWING | GROUPING | GROUPS | MATCHED | MERGE | PRECEDING | RANGE | SETS | SOURCE | TARGET | UNBOUNDED | WITHIN
     | NOREPLICATION | PUBLICATION | REPLICA | REPLICATION | SNAPSHOT | TABLES
     | CURSOR | DECLARE | FORWARD | HOLD | SCROLL | OWNED | OWNER | SEQUENCE
+    | AFTER | BEFORE | DOMAIN | ENUM
     | DATABASE | GRANT | NOLOGIN | PRIVILEGES | RESTRICTED | REVOKE | SCHEMA | SEQUENCES | STORED | VIRTUAL
     ;

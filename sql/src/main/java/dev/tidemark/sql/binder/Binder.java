@@ -3,9 +3,12 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TypeDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -167,6 +170,18 @@ public final class Binder {
             throw SqlException.createUnsupported("a volatile function in " + construct);
         }
         return value;
+    }
+
+    /** Returns a column without constraints whose type, which may be a domain, a statement gives as {@code declared}. */
+    public ColumnDefinition resolveColumn(String name, SqlType declared) {
+        Catalog catalog = context.getCatalog();
+        return ColumnDefinition.of(name, UserTypes.resolveType(catalog, declared))
+                .withDomain(
+                        UserTypes.isReference(declared)
+                                        && UserTypes.getDefinition(catalog, declared)
+                                                instanceof TypeDefinition.Domain domain
+                                ? domain
+                                : null);
     }
 
     /** Binds the default of {@code column}, for the catalog. Its volatile calls are not seeded yet. */

@@ -15,7 +15,7 @@ final class ColumnNames {
             return name;
         }
         return switch (node) {
-            case ExpressionNode.Cast cast -> cast.type().kind().getCatalogName();
+            case ExpressionNode.Cast cast -> cast.type().getCatalogName();
             case ExpressionNode.Collate collate -> deriveName(collate.operand());
             case ExpressionNode.Case _ -> "case";
             default -> ANONYMOUS;

@@ -4,6 +4,8 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.TypeDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -251,6 +253,15 @@ final class ExpressionBinder {
     }
 
     private Expression bindCast(ExpressionNode.Cast cast) {
+        if (UserTypes.isReference(cast.type())) {
+            TypeDefinition definition = context.getSchemaTracker().resolveType(cast.type());
+            Expression value = bindCast(
+                    new ExpressionNode.Cast(cast.operand(), UserTypes.resolveType(context.getCatalog(), cast.type())));
+            return definition instanceof TypeDefinition.Domain domain
+                    ? context.getPlanning()
+                            .checkExpression(Guards.raiseIfAny(Guards.listViolations(domain, value), value))
+                    : value;
+        }
         if (cast.operand() instanceof ExpressionNode.ArrayConstructor array
                 && cast.type().isArray()) {
             List<Expression> elements = bindAll(array.elements());

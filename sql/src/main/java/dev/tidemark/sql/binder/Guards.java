@@ -3,7 +3,9 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TypeDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -22,10 +24,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds expressions that raise an error for some rows. */
 public final class Guards {
     private Guards() {}
+
+    /** A {@code condition} under which a row fails with {@code error}. Without one, it is never true, but can fail by itself. */
+    public record Violation(Expression condition, @Nullable SqlError error) {}
 
     /** Returns {@code value}, unless {@code condition} is true. */
     public static Expression raiseIf(Expression condition, SqlError error, Expression value) {
@@ -54,53 +60,81 @@ public final class Guards {
                 Relations.mapColumns(columns, column -> ColumnSets.substituteColumns(column, renaming)));
     }
 
-    /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table} or a NOT NULL constraint at one of {@code positions}, or an expression of an index fails for it. */
+    /** Returns {@code value}, unless {@code row} violates a CHECK constraint of {@code table}, or a domain or NOT NULL constraint at one of {@code positions}, or an expression of an index fails for it. */
     public static Expression checkConstraints(
             TableDefinition table, List<? extends Expression> row, IntStream positions, Expression value) {
-        List<Expression> violations = new ArrayList<>();
-        List<Expression> errors = new ArrayList<>();
-        positions
-                .filter(position -> table.columns().get(position).notNull()
-                        && !table.columns().get(position).hidden())
-                .forEach(position -> {
-                    violations.add(new Expression.IsNull(row.get(position)));
-                    errors.add(new Expression.Raise(
-                            SqlError.of(
-                                            SqlState.NOT_NULL_VIOLATION,
-                                            "null value in column \""
-                                                    + table.columns()
-                                                            .get(position)
-                                                            .name() + "\" of relation \"" + table.name()
-                                                    + "\" violates not-null constraint")
-                                    .withTableName(table.name())
-                                    .withColumnName(
-                                            table.columns().get(position).name()),
-                            null,
-                            value.type()));
-                });
+        List<Violation> violations = new ArrayList<>();
+        List<Violation> nullViolations = new ArrayList<>();
+        positions.forEach(position -> {
+            ColumnDefinition column = table.columns().get(position);
+            violations.addAll(listViolations(column.domain(), row.get(position)));
+            if (column.notNull() && !column.hidden()) {
+                nullViolations.add(new Violation(
+                        new Expression.IsNull(row.get(position)),
+                        SqlError.of(
+                                        SqlState.NOT_NULL_VIOLATION,
+                                        "null value in column \"" + column.name() + "\" of relation \"" + table.name()
+                                                + "\" violates not-null constraint")
+                                .withTableName(table.name())
+                                .withColumnName(column.name())));
+            }
+        });
+        violations.addAll(nullViolations);
         table.checks().stream()
                 .sorted(Comparator.comparing(TableDefinition.CheckConstraint::name))
-                .forEach(check -> {
-                    violations.add(
-                            new Expression.Not(Expressions.substituteColumns(check.predicate(), List.copyOf(row))));
-                    errors.add(new Expression.Raise(
-                            SqlError.of(
-                                            SqlState.CHECK_VIOLATION,
-                                            "new row for relation \"" + table.name() + "\" violates check constraint \""
-                                                    + check.name() + "\"")
-                                    .withTableName(table.name())
-                                    .withConstraintName(check.name()),
-                            null,
-                            value.type()));
-                });
+                .forEach(check -> violations.add(new Violation(
+                        new Expression.Not(Expressions.substituteColumns(check.predicate(), List.copyOf(row))),
+                        SqlError.of(
+                                        SqlState.CHECK_VIOLATION,
+                                        "new row for relation \"" + table.name() + "\" violates check constraint \""
+                                                + check.name() + "\"")
+                                .withTableName(table.name())
+                                .withConstraintName(check.name()))));
         for (TableDefinition.Index index : table.listEvaluatedIndexes()) {
             Expression test = evaluateIndex(index);
             if (LinearPlan.canFailForAnyRow(test)) {
-                violations.add(Expressions.substituteColumns(test, List.copyOf(row)));
-                errors.add(new Constant(null, value.type()));
+                violations.add(new Violation(Expressions.substituteColumns(test, List.copyOf(row)), null));
             }
         }
-        return violations.isEmpty() ? value : new Expression.Case(violations, errors, value);
+        return raiseIfAny(violations, value);
+    }
+
+    /** Returns the ways in which {@code value} can violate {@code domain}. */
+    public static List<Violation> listViolations(TypeDefinition.@Nullable Domain domain, Expression value) {
+        if (domain == null) {
+            return List.of();
+        }
+        List<Violation> violations = new ArrayList<>();
+        if (domain.listLevels().stream().anyMatch(level -> level.notNullName() != null)) {
+            violations.add(new Violation(
+                    new Expression.IsNull(value),
+                    SqlError.of(
+                            SqlState.NOT_NULL_VIOLATION, "domain " + domain.name() + " does not allow null values")));
+        }
+        for (TableDefinition.CheckConstraint check : domain.listAllChecks()) {
+            violations.add(new Violation(
+                    new Expression.Not(Expressions.substituteColumns(check.predicate(), List.of(value))),
+                    SqlError.of(
+                                    SqlState.CHECK_VIOLATION,
+                                    "value for domain " + domain.name() + " violates check constraint \"" + check.name()
+                                            + "\"")
+                            .withConstraintName(check.name())));
+        }
+        return violations;
+    }
+
+    /** Returns {@code value}, or raises the error of the first of {@code violations} whose condition is true. */
+    static Expression raiseIfAny(List<Violation> violations, Expression value) {
+        return violations.isEmpty()
+                ? value
+                : new Expression.Case(
+                        violations.stream().map(Violation::condition).toList(),
+                        violations.stream()
+                                .<Expression>map(violation -> violation.error() instanceof SqlError error
+                                        ? new Expression.Raise(error, null, value.type())
+                                        : new Constant(null, value.type()))
+                                .toList(),
+                        value);
     }
 
     /** Returns a condition that is never true, and fails for the rows whose entry in {@code index} cannot be computed. */

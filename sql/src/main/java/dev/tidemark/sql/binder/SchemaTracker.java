@@ -2,9 +2,12 @@ package dev.tidemark.sql.binder;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.TypeDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.function.RelationResolver;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -25,6 +28,9 @@ public final class SchemaTracker implements RelationResolver {
     /** The syntax that selects columns without naming them: stars, natural joins and lists of aliases. */
     private final Set<Object> implicitColumnNodes = Sets.newIdentityHashSet();
 
+    private final Set<Integer> typeIds = new TreeSet<>();
+
+    private boolean readsTypes;
     private int castCount;
     private boolean looksUpNames;
 
@@ -40,18 +46,31 @@ public final class SchemaTracker implements RelationResolver {
     }
 
     @Override
+    public Catalog getTypeCatalog() {
+        readsTypes = true;
+        return catalog;
+    }
+
+    /** Returns the definition that the statement names by {@code reference}. */
+    TypeDefinition resolveType(SqlType reference) {
+        TypeDefinition definition = UserTypes.getDefinition(getTypeCatalog(), reference);
+        typeIds.add(definition.id());
+        return definition;
+    }
+
+    @Override
     public void noteLiteral(long oid) {
         if (oid >= SystemTables.FIRST_USER_ID) {
             regclassIds.add((int) oid);
         }
     }
 
-    /** Returns whether the statement has a cast to {@code regclass}. */
+    /** Returns whether the statement has a cast to {@code regclass}, or uses the types of the catalog. */
     boolean readsNames() {
-        return castCount > 0;
+        return castCount > 0 || readsTypes;
     }
 
-    /** Returns the number of those casts so far. */
+    /** Returns the number of casts to {@code regclass} so far. */
     int getCastCount() {
         return castCount;
     }
@@ -62,7 +81,7 @@ public final class SchemaTracker implements RelationResolver {
     }
 
     public SchemaReferences getReferences() {
-        return new SchemaReferences(wholeRowTableIds, regclassIds, primaryKeyTableIds);
+        return new SchemaReferences(wholeRowTableIds, regclassIds, primaryKeyTableIds, typeIds);
     }
 
     void noteImplicitColumns(Object node) {

@@ -42,6 +42,7 @@ final class Windows {
             TypeKind.TEXT,
             TypeKind.VARCHAR,
             TypeKind.UUID,
+            TypeKind.ENUM,
             TypeKind.DATE,
             TypeKind.TIMESTAMP,
             TypeKind.TIMESTAMPTZ);

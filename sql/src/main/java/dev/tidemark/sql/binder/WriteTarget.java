@@ -118,10 +118,10 @@ final class WriteTarget {
         }
         ColumnDefaults.checkUsable(table, column);
         // A generated column gets its value from addGeneratedValues.
-        return column.defaultValue() == null || column.isGenerated()
+        Expression value = column.findEffectiveDefault();
+        return value == null || column.isGenerated()
                 ? new Constant(null, column.type())
-                : SessionCalls.expandStoredCalls(
-                        binder.seedVolatileCalls(column.defaultValue()), context.getCatalog(), deferred);
+                : SessionCalls.expandStoredCalls(binder.seedVolatileCalls(value), context.getCatalog(), deferred);
     }
 
     private Expression applyNumbering(Expression sequenceValue, ColumnDefinition.Numbering numbering) {

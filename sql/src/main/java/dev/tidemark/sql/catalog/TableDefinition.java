@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,13 @@ public record TableDefinition(
 
         public Index withPredicate(@Nullable Expression newPredicate) {
             return new Index(id, name, columns, otherColumns, keys, newPredicate);
+        }
+
+        public Index mapKeys(UnaryOperator<Expression> mapper) {
+            List<AggregateCall.Ordering> mapped = keys.stream()
+                    .map(key -> new AggregateCall.Ordering(mapper.apply(key.key()), key.descending(), key.nullsFirst()))
+                    .toList();
+            return new Index(id, name, columns, otherColumns, mapped, predicate);
         }
 
         private Index markSatisfied() {
@@ -317,8 +325,39 @@ public record TableDefinition(
                                 constraint -> !constraint.isComputed() && keyColumns.containsAll(constraint.columns()));
     }
 
+    public boolean hasConstraint(String constraintName) {
+        return hasKeyConstraint(constraintName)
+                || columns.stream().anyMatch(column -> constraintName.equals(column.notNullName()))
+                || foreignKeys.stream().anyMatch(key -> key.name().equals(constraintName))
+                || checks.stream().anyMatch(check -> check.name().equals(constraintName));
+    }
+
+    /** Returns whether a PRIMARY KEY or UNIQUE constraint owns the index {@code indexName}. */
+    public boolean hasKeyConstraint(String indexName) {
+        return hasPrimaryKey(indexName)
+                || uniqueConstraints.stream()
+                        .anyMatch(constraint ->
+                                !constraint.indexOnly() && constraint.name().equals(indexName));
+    }
+
+    /** Returns whether it is partitioned by a declared key of that name, instead of by a row id. */
+    public boolean hasPrimaryKey(String keyName) {
+        return primaryKeyName.equals(keyName)
+                && !columns.get(primaryKey.getFirst()).hidden();
+    }
+
     public Bytes encodePrimaryKey(Row row) {
         return KeyCodec.encodeColumns(row, primaryKey);
+    }
+
+    /** Returns its checks, and those of its columns' domains, whose only column is the value. */
+    public List<CheckConstraint> listAllChecks() {
+        return Stream.concat(
+                        checks.stream(),
+                        columns.stream()
+                                .flatMap(column -> Stream.ofNullable(column.domain()))
+                                .flatMap(domain -> domain.listAllChecks().stream()))
+                .toList();
     }
 
     public List<SqlType> getColumnTypes() {

@@ -55,11 +55,9 @@ public sealed interface TypeDefinition {
                             .toList();
         }
 
-        /** Returns the predicates of all levels. */
-        public Stream<Expression> listPredicates() {
-            return listLevels().stream()
-                    .flatMap(level -> level.checks.stream())
-                    .map(TableDefinition.CheckConstraint::predicate);
+        /** Returns the checks of all levels, in the order of their evaluation. */
+        public List<TableDefinition.CheckConstraint> listAllChecks() {
+            return listLevels().stream().flatMap(level -> level.checks.stream()).toList();
         }
     }
 }

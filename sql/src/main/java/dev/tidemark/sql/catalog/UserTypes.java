@@ -9,7 +9,6 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.UserType;
 import dev.tidemark.sql.value.EnumValues;
 import dev.tidemark.sql.value.Texts;
-import dev.tidemark.sql.value.TypeNames;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +23,7 @@ public final class UserTypes {
 
     private UserTypes() {}
 
-    /** Returns the type that a syntax tree has for a name that is not built in. */
-    public static SqlType createReference(String name) {
-        return SqlType.of(new UserType(0, name, null));
-    }
-
+    /** Returns whether {@code type} is what a syntax tree has for a name that is not built in. */
     public static boolean isReference(SqlType type) {
         return type.userType() != null && type.getUserTypeId() == 0;
     }
@@ -46,6 +41,10 @@ public final class UserTypes {
         if (definition == null) {
             throw createUndefined(reference);
         }
+        if (reference.precision() >= 0) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + definition.name() + "\"");
+        }
         if (reference.isArray() && definition instanceof TypeDefinition.Domain) {
             throw SqlException.createUnsupported("an array of a domain");
         }
@@ -59,14 +58,22 @@ public final class UserTypes {
                 : declared;
     }
 
-    /** Returns the type of the values of the built-in or user's type {@code oid}, or null if there is none. */
+    /** As {@link #resolveType}, for a parameter, whose values nothing would check against a domain. */
+    public static SqlType resolveParameterType(Catalog catalog, SqlType reference) {
+        if (getDefinition(catalog, reference) instanceof TypeDefinition.Domain) {
+            throw SqlException.createUnsupported("a parameter whose declared type is a domain");
+        }
+        return resolveType(catalog, reference);
+    }
+
+    /** Returns the enum or array of one that has {@code oid}, or null if there is none. */
     public static @Nullable SqlType findType(Catalog catalog, int oid) {
-        if (catalog.types().get(oid) instanceof TypeDefinition definition) {
-            return definition.valueType().withoutModifiers();
+        if (catalog.types().get(oid) instanceof TypeDefinition.Enumeration enumeration) {
+            return enumeration.valueType();
         }
         return catalog.types().get(oid - 1) instanceof TypeDefinition.Enumeration element
                 ? element.valueType().toArrayType()
-                : TypeNames.findType(oid);
+                : null;
     }
 
     /** Returns {@code type} in the form that parses input, which for an enum has its current labels. */

@@ -135,6 +135,7 @@ final class ColumnChanges {
             return INTEGER_TYPES.indexOf(target) >= INTEGER_TYPES.indexOf(source);
         }
         boolean isSameFamily = source.isArray() == target.isArray()
+                && source.getUserTypeId() == target.getUserTypeId()
                 && (STRING_KINDS.containsAll(List.of(source.kind(), target.kind()))
                         || (source.kind() == target.kind() && source.kind() != TypeKind.BPCHAR));
         boolean isLonger =

@@ -11,6 +11,7 @@ import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -81,7 +82,10 @@ public final class DdlPlanner {
                     : new DdlStep.Result(
                             MaterializedViews.reconcileStorage(
                                     StoredLiterals.resolveLiterals(
-                                            catalog, GrantEditor.removeStaleGrants(result.catalog()), context),
+                                            catalog,
+                                            CommentEditor.removeStaleComments(
+                                                    GrantEditor.removeStaleGrants(result.catalog())),
+                                            context),
                                     context),
                             result.writes(),
                             result.notices(),
@@ -101,6 +105,14 @@ public final class DdlPlanner {
                         Map.of(),
                         false);
             case Definition.GrantPrivileges grant -> planStep((editor, _) -> GrantEditor.applyGrant(editor, grant));
+            case Definition.TypeChange change ->
+                new DdlPlan(
+                        List.of((catalog, execution) -> createStep((editor, context) ->
+                                        new TypeEditor(editor, new Binder(context)).applyStatement(change, execution))
+                                .apply(catalog, execution)),
+                        Map.of(),
+                        false);
+            case Definition.Comment comment -> planStep((editor, _) -> CommentEditor.setComment(editor, comment));
             case Definition.CreateSequence create ->
                 planStep((editor, _) -> new SequenceEditor(editor).createSequence(create));
             case Definition.AlterSequence alter ->
@@ -287,6 +299,7 @@ public final class DdlPlanner {
             case Definition.Key _, Definition.SetType _, Definition.DropConstraint _, Definition.DropColumn _ -> true;
             case Definition.AddColumn add ->
                 add.column().identity() != null
+                        || UserTypes.isReference(add.column().type())
                         || add.column().generation() != null
                         || (add.column().defaultValue() != null
                                 && !(add.column().defaultValue() instanceof ExpressionNode.Literal))

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -66,7 +67,7 @@ final class ObjectDropper {
         }
         TableEditor table = new TableEditor(
                 catalog, binder, Objects.requireNonNull(catalog.getTables().get(ownerId)));
-        if (table.isKeyConstraintName(name)) {
+        if (table.getTable().hasKeyConstraint(name)) {
             throw SqlError.of(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                             "cannot drop index " + name + " because constraint " + name + " on table "
@@ -83,16 +84,22 @@ final class ObjectDropper {
 
     void dropDependents(List<ViewDefinition> dependents, String description, boolean cascade) {
         if (!cascade && !dependents.isEmpty()) {
-            throw SqlError.of(
-                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                            "cannot drop " + description + " because other objects depend on it")
-                    .withDetail(dependents.stream()
-                            .map(view -> describeView(view) + " depends on " + description)
-                            .collect(Collectors.joining("\n")))
-                    .withHint("Use DROP ... CASCADE to drop the dependent objects too.")
-                    .toException();
+            throw createDependencyError(
+                    description,
+                    dependents.stream().map(ObjectDropper::describeView).toList());
         }
         dropViews(dependents);
+    }
+
+    static SqlException createDependencyError(String description, List<String> dependents) {
+        return SqlError.of(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + description + " because other objects depend on it")
+                .withDetail(dependents.stream()
+                        .map(dependent -> dependent + " depends on " + description)
+                        .collect(Collectors.joining("\n")))
+                .withHint("Use DROP ... CASCADE to drop the dependent objects too.")
+                .toException();
     }
 
     /** Drops {@code views} and the views that read them, as CASCADE does. */

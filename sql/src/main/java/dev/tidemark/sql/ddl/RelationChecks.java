@@ -2,11 +2,8 @@ package dev.tidemark.sql.ddl;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SequenceDefinition;
-import dev.tidemark.sql.catalog.TableDefinition;
-import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.SessionCommand;
@@ -18,6 +15,10 @@ public final class RelationChecks {
     public static void checkRelations(Catalog catalog, SessionCommand.CheckRelations command) {
         CatalogEditor editor = new CatalogEditor(catalog);
         for (QualifiedName name : command.relations()) {
+            if (command.kind() != null && command.kind().isType()) {
+                TypeEditor.getType(editor, name, command.kind());
+                continue;
+            }
             CatalogEditor.NamedRelation relation = getRelation(editor, name);
             if (command.kind() != null && command.kind() != relation.kind()) {
                 // PostgreSQL reports REFRESH of a table as unsupported.
@@ -26,12 +27,6 @@ public final class RelationChecks {
                 throw new SqlException(
                         isRefreshOfTable ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.WRONG_OBJECT_TYPE,
                         "\"" + name + "\" is not of the kind " + command.kind());
-            }
-            if (command.columnName() instanceof String columnName
-                    && !hasColumn(catalog, relation.ownerId(), columnName)) {
-                throw new SqlException(
-                        SqlState.UNDEFINED_COLUMN,
-                        "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
             }
         }
     }
@@ -46,12 +41,5 @@ public final class RelationChecks {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
         }
         return relation;
-    }
-
-    private static boolean hasColumn(Catalog catalog, int relationId, String name) {
-        return catalog.views().get(relationId) instanceof ViewDefinition view
-                ? view.columnNames().contains(name)
-                : catalog.tables().get(relationId) instanceof TableDefinition table
-                        && RelationNames.findColumn(table, name) >= 0;
     }
 }

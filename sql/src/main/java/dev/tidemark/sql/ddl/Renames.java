@@ -3,6 +3,7 @@ package dev.tidemark.sql.ddl;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.CommentTarget;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
@@ -47,6 +48,7 @@ final class Renames {
             throw SqlException.createUnsupported("ALTER INDEX on " + relation.kind() + " \"" + oldName + "\"");
         } else if (catalog.getViews().get(relation.ownerId()) instanceof ViewDefinition view) {
             catalog.checkNewName(rename.newName(), false);
+            CommentEditor.renamePart(catalog, view.id(), CommentTarget.Part.INDEX, oldName, rename.newName());
             catalog.getViews().put(view.id(), view.withIndexes(renameAmong(view.indexes(), oldName, rename.newName())));
         } else {
             catalog.putTable(renameIndex(
@@ -60,6 +62,10 @@ final class Renames {
     /** Returns {@code table} with the new name of an index and of its constraint, which a key table reports in errors. */
     static TableDefinition renameIndex(CatalogEditor catalog, TableDefinition table, String oldName, String newName) {
         catalog.checkNewName(newName, false);
+        CommentEditor.renamePart(catalog, table.id(), CommentTarget.Part.INDEX, oldName, newName);
+        if (table.hasKeyConstraint(oldName)) {
+            CommentEditor.renamePart(catalog, table.id(), CommentTarget.Part.CONSTRAINT, oldName, newName);
+        }
         List<TableDefinition.UniqueConstraint> constraints = new ArrayList<>(table.uniqueConstraints());
         for (int index = 0; index < constraints.size(); index++) {
             TableDefinition.UniqueConstraint old = constraints.get(index);

@@ -12,6 +12,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Resolves the literals that depend on the time or its zone, such as {@code timestamptz '2027-01-01'} and {@code 'now'}, when a definition is stored. Otherwise a
@@ -28,8 +29,8 @@ public final class StoredLiterals {
     static Catalog resolveLiterals(Catalog original, Catalog changed, StatementContext context) {
         StoredLiterals resolver = new StoredLiterals(context);
         Map<Integer, TableDefinition> tables = new TreeMap<>(changed.tables());
-        tables.replaceAll(
-                (id, table) -> table.equals(original.tables().get(id)) ? table : resolver.resolveTable(table));
+        tables.replaceAll((id, table) ->
+                table.equals(original.tables().get(id)) ? table : mapExpressions(table, resolver::resolveExpression));
         Map<Integer, ViewDefinition> views = new TreeMap<>(changed.views());
         views.replaceAll((id, view) -> view.equals(original.views().get(id))
                 ? view
@@ -45,22 +46,22 @@ public final class StoredLiterals {
         return new StoredLiterals(context).resolveExpression(expression);
     }
 
-    private TableDefinition resolveTable(TableDefinition table) {
+    /** Returns {@code table} with each of its stored expressions replaced. */
+    static TableDefinition mapExpressions(TableDefinition table, UnaryOperator<Expression> mapper) {
         return table.withColumns(table.columns().stream()
                         .map(column -> column.defaultValue() == null
                                 ? column
-                                : column.withDefault(
-                                        resolveExpression(column.defaultValue()), column.defaultRounding()))
+                                : column.withDefault(mapper.apply(column.defaultValue()), column.defaultRounding()))
                         .toList())
                 .withIndexes(table.indexes().stream()
+                        .map(index -> index.mapKeys(mapper))
                         .map(index -> index.predicate() == null
                                 ? index
-                                : index.withPredicate(
-                                        ConstantFolder.foldConstants(resolveExpression(index.predicate()))))
+                                : index.withPredicate(ConstantFolder.foldConstants(mapper.apply(index.predicate()))))
                         .toList())
                 .withChecks(table.checks().stream()
                         .map(check ->
-                                new TableDefinition.CheckConstraint(check.name(), resolveExpression(check.predicate())))
+                                new TableDefinition.CheckConstraint(check.name(), mapper.apply(check.predicate())))
                         .toList());
     }
 

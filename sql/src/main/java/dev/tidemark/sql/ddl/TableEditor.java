@@ -6,10 +6,11 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
-import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.Guards;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.CommentTarget;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -208,10 +210,9 @@ final class TableEditor {
     }
 
     private ColumnDefinition defineColumn(Definition.ColumnSpecification specification) {
-        SqlType type = specification.type();
-        ColumnChanges.checkStorable(specification.name(), type);
         ColumnDefinition column =
-                ColumnDefinition.of(specification.name(), type).withNotNull(specification.notNull());
+                binder.resolveColumn(specification.name(), specification.type()).withNotNull(specification.notNull());
+        ColumnChanges.checkStorable(column.name(), column.type());
         if (specification.identity() instanceof Definition.Identity identity) {
             return new SequenceEditor(catalog)
                     .addIdentity(table, table.columns().size(), column, identity);
@@ -233,7 +234,7 @@ final class TableEditor {
         getDependentViews()
                 .checkNoViewHas(SchemaReferences::wholeRowTableIds, "adding a column to a table whose whole rows");
         ColumnDefinition column = defineColumn(add.column());
-        Expression defaultValue = column.defaultValue();
+        Expression defaultValue = column.findEffectiveDefault();
         boolean isComputed = column.sequenceId() != null
                 || add.column().generation() != null
                 || (defaultValue != null
@@ -248,6 +249,9 @@ final class TableEditor {
         if (column.notNull() && missingValue == null) {
             requireNotNull(table.columns().size() - 1);
         }
+        Guards.listViolations(column.domain(), new Expression.Constant(missingValue, column.type()))
+                .forEach(violation ->
+                        validation.addViolation(violation.condition(), Objects.requireNonNull(violation.error())));
         add.constraints().forEach(this::addConstraint);
     }
 
@@ -282,15 +286,18 @@ final class TableEditor {
                         .withMissingValue(column.missingValue()));
     }
 
-    private void setType(Definition.SetType set) {
+    private void setType(Definition.SetType declared) {
+        ColumnDefinition target = binder.resolveColumn(declared.columnName(), declared.type());
+        Definition.SetType set = new Definition.SetType(declared.columnName(), target.type(), declared.value());
         int position = RelationNames.getColumn(table, set.columnName());
         getDependentViews().checkNoViewReads(position, SqlState.FEATURE_NOT_SUPPORTED);
         GeneratedColumns.checkMayChangeType(table, position);
-        if (ColumnChanges.keepsStoredValues(table, position, set)) {
+        if (target.domain() == null && ColumnChanges.keepsStoredValues(table, position, set)) {
             replaceColumn(position, column -> ColumnChanges.widenType(column, set.type()));
         } else {
             updateTable(rewrite.convertColumn(table, position, set, binder));
         }
+        replaceColumn(position, column -> column.withDomain(target.domain()));
     }
 
     private DependentViews getDependentViews() {
@@ -419,8 +426,9 @@ final class TableEditor {
             reportMissingConstraint(oldName, false);
         }
         checkConstraintName(newName);
+        CommentEditor.renamePart(catalog, table.id(), CommentTarget.Part.CONSTRAINT, oldName, newName);
         updateTable(
-                isKeyConstraintName(oldName)
+                table.hasKeyConstraint(oldName)
                         ? Renames.renameIndex(catalog, table, oldName, newName)
                         : Renames.renameConstraint(table, oldName, newName));
     }
@@ -478,6 +486,7 @@ final class TableEditor {
     }
 
     private void dropConstraint(String name, boolean ifExists, boolean cascade) {
+        catalog.getComments().remove(CommentTarget.ofConstraint(table.id(), name));
         if (!hasConstraint(name)) {
             reportMissingConstraint(name, ifExists);
         } else if (table.foreignKeys().stream().anyMatch(key -> key.name().equals(name))) {
@@ -486,7 +495,7 @@ final class TableEditor {
                     .toList()));
         } else if (findNotNullColumn(name) >= 0) {
             setNotNull(findNotNullColumn(name), false);
-        } else if (isPrimaryKeyName(name)) {
+        } else if (table.hasPrimaryKey(name)) {
             getDependentViews().dropUsersOfPrimaryKey(binder, name, cascade);
             appendColumn(TableRewrite.ROW_ID);
             updateTable(rewrite.replacePrimaryKey(table, List.of(table.columns().size() - 1), ""));
@@ -547,22 +556,7 @@ final class TableEditor {
     }
 
     private boolean hasConstraint(String name) {
-        return isKeyConstraintName(name)
-                || findNotNullColumn(name) >= 0
-                || table.foreignKeys().stream().anyMatch(key -> key.name().equals(name))
-                || table.checks().stream().anyMatch(check -> check.name().equals(name));
-    }
-
-    /** Returns whether a PRIMARY KEY or UNIQUE constraint owns the index {@code name}. */
-    boolean isKeyConstraintName(String name) {
-        return isPrimaryKeyName(name)
-                || table.uniqueConstraints().stream()
-                        .anyMatch(constraint ->
-                                !constraint.indexOnly() && constraint.name().equals(name));
-    }
-
-    private boolean isPrimaryKeyName(String name) {
-        return ObjectIds.hasDeclaredPrimaryKey(table) && table.primaryKeyName().equals(name);
+        return table.hasConstraint(name);
     }
 
     private static int countConstraints(TableDefinition table) {

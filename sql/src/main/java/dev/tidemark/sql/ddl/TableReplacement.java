@@ -167,7 +167,7 @@ record TableReplacement(
                         .toList());
     }
 
-    /** Plans {@code views} again over the table {@code tableId}. They get new ids, because they have no rows at earlier timestamps either. All keep their grants. */
+    /** Plans {@code views} again over the table {@code tableId}. They get new ids, because they have no rows at earlier timestamps either. All keep their grants and comments. */
     private Catalog restoreViews(Catalog replaced, List<ViewDefinition> views, int tableId) {
         Map<Integer, Integer> newIds = new HashMap<>(Map.of(changed.id(), tableId));
         Catalog catalog = replaced;
@@ -186,6 +186,7 @@ record TableReplacement(
                     catalog.withDefinitions(nextId.get(), catalog.tables(), restored), creation.toContext());
             newIds.put(stored.id(), id);
         }
-        return catalog.withPrivileges(catalog.getPrivileges().mapRelations(id -> newIds.getOrDefault(id, id)));
+        return CommentEditor.replaceOwners(catalog, newIds)
+                .withPrivileges(catalog.getPrivileges().mapRelations(id -> newIds.getOrDefault(id, id)));
     }
 }

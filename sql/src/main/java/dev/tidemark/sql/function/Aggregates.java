@@ -47,7 +47,7 @@ public final class Aggregates {
         for (String name : List.of("min", "max")) {
             for (String type : Splitter.on(' ')
                     .split(
-                            "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval bytea anyarray")) {
+                            "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval bytea anyenum anyarray")) {
                 OVERLOADS.addOverload(name + "(" + type + "):" + type, name);
             }
         }

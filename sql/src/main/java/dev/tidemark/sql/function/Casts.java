@@ -247,7 +247,9 @@ public final class Casts {
                     ? rule
                     : new Rule(rule.context(), mapElements(rule.converter()));
         }
-        Rule rule = source.isArray() || target.isArray() ? null : CastRules.findRule(source.kind(), target.kind());
+        Rule rule = source.isArray() || target.isArray() || source.getUserTypeId() != target.getUserTypeId()
+                ? null
+                : CastRules.findRule(source.kind(), target.kind());
         if (rule != null) {
             return rule;
         }

@@ -106,6 +106,7 @@ public final class ConstantFolder {
         return !Intrinsics.readsContext(node)
                 && !node.equals(Entropy.UNSEEDED)
                 && !Sleep.isCall(node)
+                && !TypeFunctions.isRange(node)
                 && !SessionFunctions.isCall(node);
     }
 

@@ -7,6 +7,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.value.Texts;
+import dev.tidemark.sql.value.TypeNames;
 import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -86,7 +87,7 @@ public final class ExpressionPrinter {
                         && Double.isFinite(number.doubleValue())
                         && TypeCategory.getCategory(type) == TypeCategory.NUMBER
                 ? text
-                : Texts.quoteLiteral(text) + "::" + type;
+                : Texts.quoteLiteral(text) + "::" + TypeNames.quoteType(type);
     }
 
     private String printCall(Expression.Call call) {
@@ -97,7 +98,7 @@ public final class ExpressionPrinter {
             return printNode(call.arguments().getFirst());
         }
         if (Casts.isCast(call)) {
-            return printOperand(call.arguments().getFirst()) + "::" + call.type();
+            return printOperand(call.arguments().getFirst()) + "::" + TypeNames.quoteType(call.type());
         }
         String function = call.function();
         int nameLength = function.contains("(") ? function.indexOf('(') : function.length();

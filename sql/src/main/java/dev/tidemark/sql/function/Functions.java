@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Intrinsics;
@@ -44,7 +45,7 @@ public final class Functions {
     }
 
     public Expression resolveFunction(String name, List<Expression> arguments) {
-        Expression special = SpecialForms.resolveCall(this, () -> relations.getCatalog(false), name, arguments);
+        Expression special = SpecialForms.resolveCall(this, relations, name, arguments);
         return special != null
                 ? special
                 : createCall(resolveOverload(FunctionRegistry.getSignatures(name), name, arguments));
@@ -128,7 +129,8 @@ public final class Functions {
             Expression lookUp = ObjectIdentifiers.createLookUp(
                     castExpression(operand, isOid ? SqlType.of(TypeKind.OID) : SqlType.TEXT, CastContext.EXPLICIT),
                     type.kind(),
-                    () -> relations.getCatalog(isLiteral),
+                    relations,
+                    isLiteral,
                     true);
             // An unknown name fails here, as an invalid literal of any other type does.
             if (isLiteral
@@ -144,6 +146,10 @@ public final class Functions {
             parameterTyper.assignType(parameter.index(), type.withoutModifiers());
             return Casts.createCast(
                     new Expression.Parameter(parameter.index(), type.withoutModifiers()), type, context);
+        }
+        if (type.userType() != null && source.userType() == null) {
+            return Intrinsics.createRelabeling(
+                    Casts.createCast(operand, UserTypes.toInputType(relations.getTypeCatalog(), type), context), type);
         }
         return Casts.createCast(operand, type, context);
     }

@@ -7,7 +7,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
-import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -47,28 +46,34 @@ public final class ObjectIdentifiers {
     }
 
     /** {@code key} is an OID or a name. An unknown name is an error if {@code isRequired}, and else yields NULL. */
-    static Expression createLookUp(Expression key, TypeKind kind, Supplier<Catalog> catalog, boolean isRequired) {
+    static Expression createLookUp(
+            Expression key, TypeKind kind, RelationResolver relations, boolean isLiteral, boolean isRequired) {
         Map<Long, String> names = switch (kind) {
-            case REGCLASS -> ObjectIds.listRelationNames(catalog.get());
+            case REGCLASS -> ObjectIds.listRelationNames(relations.getCatalog(isLiteral));
             case REGNAMESPACE -> ObjectIds.SCHEMA_NAMES;
             case REGPROC -> TypeFunction.listNames();
-            default -> Map.of();
+            default -> UserTypes.listNames(relations.getTypeCatalog());
         };
-        Row objects = Row.of(names.entrySet().stream()
-                .map(entry -> Row.of(entry.getKey(), entry.getValue()))
-                .toArray());
-        SqlType type = SqlType.of(kind);
         return ConstantFolder.foldConstants(new Expression.Call(
                 LOOK_UP,
-                List.of(
-                        key,
-                        new Expression.Constant(objects, type.toArrayType()),
-                        isRequired ? Expressions.TRUE : Expressions.FALSE),
-                type));
+                List.of(key, createNameList(names, kind), isRequired ? Expressions.TRUE : Expressions.FALSE),
+                SqlType.of(kind)));
+    }
+
+    static Expression createNameList(Map<Long, String> namesByOid, TypeKind kind) {
+        return new Expression.Constant(
+                Row.of(namesByOid.entrySet().stream()
+                        .map(entry -> Row.of(entry.getKey(), entry.getValue()))
+                        .toArray()),
+                SqlType.of(kind).toArrayType());
+    }
+
+    static boolean isLookUp(Expression.Call call) {
+        return call.function().equals(LOOK_UP);
     }
 
     static Row describeType(SqlType type) {
-        return Row.of((long) type.getOid(), type.withoutModifiers().toString());
+        return Row.of((long) type.getOid(), TypeNames.quoteType(type.withoutModifiers()));
     }
 
     private static Evaluator compileLookUp(Expression.Call call, Evaluator key) {
@@ -91,7 +96,9 @@ public final class ObjectIdentifiers {
             case String digits
             when isRequired && digits.matches("\\d{1,10}") -> findByOid.apply(Long.parseLong(digits));
             case String name -> {
-                Row object = kind == TypeKind.REGTYPE ? findType(name) : objectsByKey.get(canonicalizeName(name));
+                Row object = kind == TypeKind.REGTYPE && findType(name) instanceof Row builtIn
+                        ? builtIn
+                        : objectsByKey.get(canonicalizeName(name));
                 if (object == null && isRequired) {
                     throw createUndefined(kind, name);
                 }
@@ -103,6 +110,9 @@ public final class ObjectIdentifiers {
 
     /** Returns {@code name} as it prints: quoted only where needed, and without a schema that is in the search path. */
     private static String canonicalizeName(String name) {
+        if (name.endsWith("[]")) {
+            return canonicalizeName(name.substring(0, name.lastIndexOf('['))) + "[]";
+        }
         List<String> parts = NAME_PART
                 .matcher(name)
                 .results()

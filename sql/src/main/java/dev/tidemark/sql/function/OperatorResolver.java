@@ -265,6 +265,7 @@ public final class OperatorResolver {
 
     private static boolean areSimilarTypes(SqlType left, SqlType right) {
         return left.isArray() == right.isArray()
+                && left.getUserTypeId() == right.getUserTypeId()
                 && (left.kind() == right.kind()
                         || sharesRepresentation(left.kind(), right.kind())
                         || sharesRepresentation(right.kind(), left.kind())

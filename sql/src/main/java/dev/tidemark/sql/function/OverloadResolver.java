@@ -80,6 +80,7 @@ final class OverloadResolver {
                         case NONE -> CommonTypes.isImplicit(type, formal.type());
                         case ANY -> true;
                         case ANY_ELEMENT -> !type.isArray() && elementTypes.add(type);
+                        case ANY_ENUM -> TypeCategory.getCategory(type) == TypeCategory.ENUM && elementTypes.add(type);
                         case ANY_ARRAY ->
                             TypeCategory.getCategory(type) == TypeCategory.ARRAY
                                     && elementTypes.add(Casts.getElementType(type));

@@ -8,6 +8,11 @@ public interface RelationResolver {
     /** {@code isLiteral} is whether the cast names one relation for good, instead of looking a name or an OID up in each execution. */
     Catalog getCatalog(boolean isLiteral);
 
+    /** Returns the catalog for a result that depends only on its types. */
+    default Catalog getTypeCatalog() {
+        return getCatalog(false);
+    }
+
     /** Reports the OID to which a literal has resolved. */
     default void noteLiteral(long oid) {}
 }

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * The declaration of one overload, written as {@code name(type,...):result}.
  *
- * <p>Types have their catalog names, or are {@code any}, {@code anyelement} or {@code anyarray}. A last type that ends in
+ * <p>Types have their catalog names, or are {@code any}, {@code anyelement}, {@code anyenum} or {@code anyarray}. A last type that ends in
  * {@code ...} repeats at least once. The trailing pseudo-parameters {@code $zone}, {@code $now} and {@code $entropy} are
  * supplied by resolution. A token such as {@code #2} among them is a version: it replaces the earlier overload for new
  * statements, while stored definitions keep the earlier results. A set-returning function may list several results as {@code name type}.
@@ -35,6 +35,7 @@ record Signature(
         NONE,
         ANY,
         ANY_ELEMENT,
+        ANY_ENUM,
         ANY_ARRAY
     }
 
@@ -44,6 +45,7 @@ record Signature(
             return switch (name) {
                 case "any" -> new Formal(Polymorphism.ANY, SqlType.UNKNOWN);
                 case "anyelement" -> new Formal(Polymorphism.ANY_ELEMENT, SqlType.UNKNOWN);
+                case "anyenum" -> new Formal(Polymorphism.ANY_ENUM, SqlType.UNKNOWN);
                 case "anyarray" -> new Formal(Polymorphism.ANY_ARRAY, SqlType.UNKNOWN);
                 default -> new Formal(Polymorphism.NONE, TypeNames.resolveType(name, List.of()));
             };
@@ -52,7 +54,7 @@ record Signature(
         SqlType instantiateType(SqlType elementType) {
             return switch (polymorphism) {
                 case NONE, ANY -> type;
-                case ANY_ELEMENT -> elementType;
+                case ANY_ELEMENT, ANY_ENUM -> elementType;
                 case ANY_ARRAY -> elementType.toArrayType();
             };
         }

@@ -6,7 +6,6 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
-import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -14,7 +13,6 @@ import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that resolve to other expressions instead of to an overload. */
@@ -27,7 +25,7 @@ final class SpecialForms {
 
     /** Returns null if the call is not a special form. */
     static @Nullable Expression resolveCall(
-            Functions functions, Supplier<Catalog> catalog, String name, List<Expression> arguments) {
+            Functions functions, RelationResolver relations, String name, List<Expression> arguments) {
         if (arguments.isEmpty()) {
             return resolveNullary(name);
         }
@@ -46,8 +44,14 @@ final class SpecialForms {
                         "$" + name + "(record)", List.of(new Expression.Tuple(operands, SqlType.RECORD)), type);
             }
             case "nullif" -> arguments.size() == 2 ? resolveNullIf(functions, first, arguments.getLast()) : null;
+            case "enum_range", "enum_first", "enum_last" ->
+                TypeFunctions.resolveEnumCall(functions, relations.getTypeCatalog(), name, arguments);
+            case "format_type" ->
+                arguments.size() == 2
+                        ? TypeFunctions.resolveFormatType(functions, relations.getTypeCatalog(), arguments)
+                        : null;
             case "current_setting" -> resolveSetting(functions, arguments);
-            default -> arguments.size() == 1 ? resolveUnary(functions, catalog, name, first) : null;
+            default -> arguments.size() == 1 ? resolveUnary(functions, relations, name, first) : null;
         };
     }
 
@@ -68,16 +72,22 @@ final class SpecialForms {
     }
 
     private static @Nullable Expression resolveUnary(
-            Functions functions, Supplier<Catalog> catalog, String name, Expression argument) {
+            Functions functions, RelationResolver relations, String name, Expression argument) {
         return switch (name) {
             case "pg_typeof" ->
-                new Expression.Constant(ObjectIdentifiers.describeType(argument.type()), SqlType.of(TypeKind.REGTYPE));
+                new Expression.Constant(
+                        ObjectIdentifiers.describeType(
+                                argument.type().userType() == null
+                                        ? argument.type()
+                                        : TypeFunctions.refreshType(argument.type(), relations.getTypeCatalog())),
+                        SqlType.of(TypeKind.REGTYPE));
             case "to_regclass", "to_regtype", "to_regnamespace" ->
                 ObjectIdentifiers.createLookUp(
                         functions.coerceOperand(argument, SqlType.TEXT),
                         TypeNames.resolveType(name.substring("to_".length()), List.of())
                                 .kind(),
-                        catalog,
+                        relations,
+                        false,
                         false);
             default ->
                 CAST_FUNCTION_NAMES.contains(name)

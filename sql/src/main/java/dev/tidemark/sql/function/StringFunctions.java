@@ -246,7 +246,7 @@ final class StringFunctions {
         return quoteNullable(
                 switch (arguments.getNullable(0)) {
                     case Boolean flag -> flag.toString();
-                    case String text -> text;
+                    case String text when arguments.getType(0).userType() == null -> text;
                     case PaddedText padded -> padded.text();
                     case null, default -> arguments.formatText(0);
                 });

@@ -1,11 +1,9 @@
 package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Row;
-import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.value.FeedPositions;
-import dev.tidemark.sql.value.TypeNames;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
@@ -50,16 +48,7 @@ final class SystemFunctions {
         registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
         SessionFunctions.defineAll(registry);
         SequenceFunctions.defineAll(registry);
-        registry.defineNullable("format_type(oid,int4):text", arguments -> {
-            if (!(arguments.getNullable(0) instanceof Long oid)) {
-                return null;
-            }
-            SqlType type = TypeNames.findType(oid.intValue());
-            return type == null
-                    ? (oid == 0 ? "-" : "???")
-                    : TypeNames.formatType(
-                            type, arguments.getNullable(1) instanceof Long modifier ? modifier.intValue() : -1);
-        });
+        TypeFunctions.defineAll(registry);
         ObjectIdentifiers.defineAll(registry);
     }
 

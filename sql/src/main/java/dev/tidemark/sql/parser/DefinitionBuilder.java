@@ -82,6 +82,8 @@ final class DefinitionBuilder {
             case Definition.CreatePublication _ -> "CREATE PUBLICATION";
             case Definition.AlterPublication _ -> "ALTER PUBLICATION";
             case Definition.DropPublications _ -> "DROP PUBLICATION";
+            case Definition.TypeChange change -> TypeStatementBuilder.getCommandTag(change);
+            case Definition.Comment _ -> "COMMENT";
             case Definition.CreateUser _ -> "CREATE ROLE";
             case Definition.AlterUser _ -> "ALTER ROLE";
             case Definition.DropUser _ -> "DROP ROLE";
@@ -124,6 +126,9 @@ final class DefinitionBuilder {
                         alter.alteration().stream().map(this::buildAlteration).toList());
             case SqlParser.PublicationDefinitionContext definition ->
                 PublicationBuilder.buildStatement(definition.publicationStatement());
+            case SqlParser.TypeDefinitionContext definition ->
+                TypeStatementBuilder.buildStatement(definition.typeStatement(), this);
+            case SqlParser.CommentContext comment -> TypeStatementBuilder.buildComment(comment);
             case SqlParser.CreateSequenceContext create ->
                 new Definition.CreateSequence(
                         Tokens.getQualifiedName(create.qualifiedName()),
@@ -161,6 +166,12 @@ final class DefinitionBuilder {
     }
 
     static Definition.ObjectKind getObjectKind(ParserRuleContext context) {
+        if (context.getToken(SqlLexer.TYPE, 0) != null) {
+            return Definition.ObjectKind.TYPE;
+        }
+        if (context.getToken(SqlLexer.DOMAIN, 0) != null) {
+            return Definition.ObjectKind.DOMAIN;
+        }
         if (context.getToken(SqlLexer.SEQUENCE, 0) != null) {
             return Definition.ObjectKind.SEQUENCE;
         }
@@ -189,16 +200,23 @@ final class DefinitionBuilder {
     /** Adds the column's key, check and named NOT NULL constraints to {@code constraints}. */
     private Definition.ColumnSpecification buildColumn(
             ColumnDefinitionContext context, List<Definition.Constraint> constraints) {
-        String name = Tokens.getName(context.identifier());
-        SqlType serialType = context.typeName().array != null
-                        || context.typeName().simpleType() == null
+        return buildColumn(
+                Tokens.getName(context.identifier()), context.typeName(), context.columnConstraint(), constraints);
+    }
+
+    Definition.ColumnSpecification buildColumn(
+            String name,
+            SqlParser.TypeNameContext typeName,
+            List<ColumnConstraintContext> clauses,
+            List<Definition.Constraint> constraints) {
+        SqlType serialType = typeName.array != null || typeName.simpleType() == null
                 ? null
-                : SERIAL_TYPES.get(TypeBuilder.getTypeName(context.typeName().simpleType()));
+                : SERIAL_TYPES.get(TypeBuilder.getTypeName(typeName.simpleType()));
         Definition.Identity identity = serialType == null ? null : Definition.Identity.SERIAL;
         Set<Boolean> notNullDeclarations = new HashSet<>();
         ExpressionNode defaultValue = null;
         ExpressionNode generation = null;
-        for (ColumnConstraintContext constraint : context.columnConstraint()) {
+        for (ColumnConstraintContext constraint : clauses) {
             String constraintName = Tokens.findName(constraint.identifier());
             if (constraint.NULL() != null) {
                 notNullDeclarations.add(constraint.NOT() != null);
@@ -231,7 +249,7 @@ final class DefinitionBuilder {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
         }
-        SqlType type = serialType != null ? serialType : TypeBuilder.buildType(context.typeName());
+        SqlType type = serialType != null ? serialType : TypeBuilder.buildType(typeName);
 
         return new Definition.ColumnSpecification(
                 name, type, notNullDeclarations.contains(true), defaultValue, identity, generation);

@@ -103,8 +103,7 @@ final class SessionCommandBuilder {
             case SqlParser.SetOwnerContext set ->
                 new SessionCommand.SetOwner(new SessionCommand.CheckRelations(
                         List.of(Tokens.getQualifiedName(set.qualifiedName())),
-                        set.TABLE() != null ? null : DefinitionBuilder.getObjectKind(set),
-                        null));
+                        set.TABLE() != null ? null : DefinitionBuilder.getObjectKind(set)));
             case ResetContext reset ->
                 reset.settingName().ALL() != null
                         ? new SessionCommand.ResetAll()
@@ -134,16 +133,14 @@ final class SessionCommandBuilder {
             case RefreshContext refresh ->
                 new SessionCommand.CheckRelations(
                         List.of(Tokens.getQualifiedName(refresh.qualifiedName())),
-                        Definition.ObjectKind.MATERIALIZED_VIEW,
-                        null);
+                        Definition.ObjectKind.MATERIALIZED_VIEW);
             case SqlParser.VacuumContext vacuum ->
                 new SessionCommand.CheckRelations(
                         vacuum.qualifiedName().stream()
                                 .map(Tokens::getQualifiedName)
                                 .toList(),
-                        null,
                         null);
-            case SqlParser.CommentContext comment -> buildComment(comment);
+
             default -> new SessionCommand.NoOperation();
         };
     }
@@ -157,26 +154,6 @@ final class SessionCommandBuilder {
             throw SqlException.createUnsupported("FETCH 0, which repeats the current row,");
         }
         return rowCount;
-    }
-
-    private static SessionCommand buildComment(SqlParser.CommentContext context) {
-        if (context.COLUMN() == null) {
-            return new SessionCommand.CheckRelations(
-                    List.of(Tokens.getQualifiedName(context.qualifiedName())),
-                    DefinitionBuilder.getObjectKind(context),
-                    null);
-        }
-        List<String> parts = Tokens.getNames(context.qualifiedName().identifier());
-        if (parts.size() == 1) {
-            throw Tokens.createSyntaxError(
-                    "column name must be qualified", context.qualifiedName().getStart());
-        }
-        return new SessionCommand.CheckRelations(
-                List.of(Tokens.createQualifiedName(
-                        parts.subList(0, parts.size() - 1),
-                        context.qualifiedName().getStart())),
-                null,
-                parts.getLast());
     }
 
     private static SessionCommand buildSet(SetContext context) {

@@ -3,13 +3,15 @@ package dev.tidemark.sql.parser;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.UserType;
 import dev.tidemark.sql.parser.SqlParser.SimpleTypeContext;
 import dev.tidemark.sql.parser.SqlParser.TypeNameContext;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.List;
 
-/** Resolves type names. */
+/** Resolves the names of built-in types. Any other name yields a {@linkplain UserTypes#isReference reference}. */
 final class TypeBuilder {
     private TypeBuilder() {}
 
@@ -33,12 +35,25 @@ final class TypeBuilder {
                 : context.typeModifiers().INTEGER().stream()
                         .map(number -> Tokens.parseSaturatedInt(number.getText()))
                         .toList();
-        return TypeNames.resolveType(getTypeName(context), modifiers);
+        String name = getTypeName(context);
+        QualifiedName qualified =
+                context.qualifiedName() == null ? null : Tokens.getQualifiedName(context.qualifiedName());
+        if (qualified == null
+                || !qualified.canResolveIn(QualifiedName.PUBLIC_SCHEMA)
+                || (qualified.schema() == null && TypeNames.isBuiltIn(name))) {
+            return TypeNames.resolveType(name, modifiers);
+        }
+        // The binder looks it up, and refuses the modifier.
+        return new SqlType(
+                TypeKind.ENUM, modifiers.isEmpty() ? -1 : 0, 0, false, new UserType(0, qualified.name(), null));
     }
 
     static String getTypeName(SimpleTypeContext context) {
         if (context.qualifiedName() != null) {
             QualifiedName name = Tokens.getQualifiedName(context.qualifiedName());
+            if (QualifiedName.PUBLIC_SCHEMA.equals(name.schema())) {
+                return name.toString();
+            }
             if (!name.canResolveIn(QualifiedName.CATALOG_SCHEMA)) {
                 throw "information_schema".equals(name.schema())
                         ? SqlException.createUnsupported("type " + name)

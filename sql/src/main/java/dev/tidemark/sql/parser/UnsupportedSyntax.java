@@ -17,13 +17,13 @@ final class UnsupportedSyntax {
 
     private static final Pattern STATEMENT = Pattern.compile(
             "(?:CALL|CREATE UNLOGGED SEQUENCE|CHECKPOINT|CLUSTER|DO|FETCH (?:ABSOLUTE|BACKWARD|FIRST|LAST|PRIOR|RELATIVE)|IMPORT|LISTEN|LOAD|LOCK|MOVE|NOTIFY|REASSIGN"
-                    + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED |SEQUENCE )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
+                    + "|COMMENT ON (?!TABLE |COLUMN |INDEX |VIEW |MATERIALIZED |SEQUENCE |TYPE |DOMAIN |CONSTRAINT )\\w+|COPY BINARY|COPY \\( (?:INSERT|UPDATE|DELETE|MERGE)"
                     + "|REINDEX|SECURITY LABEL|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) PREPARED"
                     + "|SET (?:LOCAL |SESSION )?(?:SCHEMA|SESSION AUTHORIZATION|XML OPTION|NAMES)"
                     + "|ALTER (?:INDEX|VIEW|MATERIALIZED VIEW|TABLE ALL|(?:USER|ROLE) (?:ALL|CURRENT_USER|CURRENT_ROLE|SESSION_USER))"
                     + "|(?:CREATE|ALTER|DROP) (?:OR REPLACE )?(?:UNLOGGED )?(?:ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONSTRAINT TRIGGER|CONVERSION"
-                    + "|DATABASE|DEFAULT \\w+|DOMAIN|EVENT TRIGGER|EXTENSION|FUNCTION|GROUP|LANGUAGE|LARGE OBJECT|OPERATOR|OWNED|POLICY|PROCEDURE"
-                    + "|ROUTINE|RULE|SCHEMA|SERVER|STATISTICS|SUBSCRIPTION|TABLESPACE|TEXT SEARCH|TRANSFORM|TRIGGER|TYPE"
+                    + "|DATABASE|DEFAULT \\w+|EVENT TRIGGER|EXTENSION|FUNCTION|GROUP|LANGUAGE|LARGE OBJECT|OPERATOR|OWNED|POLICY|PROCEDURE"
+                    + "|ROUTINE|RULE|SCHEMA|SERVER|STATISTICS|SUBSCRIPTION|TABLESPACE|TEXT SEARCH|TRANSFORM|TRIGGER"
                     + "|USER MAPPING|(?:GLOBAL|LOCAL|TEMP|TEMPORARY|FOREIGN|RECURSIVE|TRUSTED|PROCEDURAL) \\w+))\\b");
 
     /** Words of PostgreSQL's grammar that this grammar lacks. One of them at or just before the failure names the feature. */
@@ -106,6 +106,7 @@ TABLESPACE VALID""".split(" "));
 
     /** Clauses that are recognized only in one kind of statement. Each pattern matches its start and then, after a line break, the context. */
     private static final List<Feature> CLAUSES = List.of(
+            new Feature("^(CREATE|ALTER) (TYPE|DOMAIN)\\b", "this form of a type or domain"),
             new Feature("^(GRANT|REVOKE).*\\n.*@\\S", "this form of GRANT or REVOKE"),
             new Feature(
                     "^ALTER TABLE.*\\n.*\\b(IDENTITY|INCREMENT|START|GENERATED)\\b",

@@ -6,12 +6,12 @@ import java.util.regex.Pattern;
 
 /**
  * Rewrites the catalog queries of drivers that use SQL which Tidemark lacks: a recursive CTE, a whole row or a field
- * of a record. Each replacement gives the same rows, because there are no domains or composite types.
+ * of a record. Each replacement gives the same rows, because there are no composite types, and no parameter, result or view has a domain as its type.
  * A query is recognized by how it starts, so the same text inside a user's literal is never changed.
  */
 public final class DriverQueries {
     private static final String ASYNCPG_TYPES = """
-            SELECT t.oid, 'pg_catalog'::name AS ns, t.typname AS name, t.typtype AS kind, NULL::oid AS basetype, t.typelem AS elemtype,
+            SELECT t.oid, t.typnamespace::regnamespace::name AS ns, t.typname AS name, t.typtype AS kind, NULL::oid AS basetype, t.typelem AS elemtype,
                 CASE WHEN t.typelem <> 0 THEN t.typdelim END AS elemdelim, NULL::oid AS range_subtype, NULL::oid[] AS attrtypoids,
                 NULL::text[] AS attrnames, CASE WHEN t.oid = requested.oid THEN 0 ELSE 1 END AS depth, NULL::text AS basetype_name,
                 t.typelem::regtype::text AS elemtype_name, NULL::text AS range_subtype_name
@@ -19,9 +19,12 @@ public final class DriverQueries {
             WHERE requested.oid = ANY ($1::oid[])
             ORDER BY depth DESC""";
     private static final String JOOQ_DOMAINS = """
-            SELECT NULL::name AS nspname, typname, typnotnull, typdefault, typname, NULL::int4 AS character_maximum_length,
-                NULL::int4 AS numeric_precision, NULL::int4 AS numeric_scale, NULL::text[] AS src
-            FROM pg_catalog.pg_type WHERE typtype = 'd'""";
+            SELECT 'public'::name AS nspname, d.typname, d.typnotnull, d.typdefault, t.typname,
+                information_schema._pg_char_max_length(t.oid, v.valuetypmod) AS character_maximum_length,
+                information_schema._pg_numeric_precision(t.oid, v.valuetypmod) AS numeric_precision,
+                information_schema._pg_numeric_scale(t.oid, v.valuetypmod) AS numeric_scale, nullif(v.checks, '{}') AS src
+            FROM pg_catalog.pg_domain v JOIN pg_catalog.pg_type d ON d.oid = v.domainid JOIN pg_catalog.pg_type t ON t.oid = v.valuetypid
+            ORDER BY d.typname""";
     private static final String EXPAND = "information_schema._pg_expandarray";
     private static final List<Rewrite> REWRITES = List.of(
             // pgJDBC: getPrimaryKeys, getIndexInfo and getBestRowIdentifier.

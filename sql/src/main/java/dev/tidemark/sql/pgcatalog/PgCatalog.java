@@ -29,6 +29,7 @@ public final class PgCatalog {
         return Stream.of(
                         RelationTables.createTables(systemRelations),
                         SequenceTables.createTables(),
+                        TypeTables.createTables(),
                         PrivilegeTables.createTables(),
                         PublicationTables.createTables(),
                         ServerTables.createTables())

@@ -8,11 +8,11 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.CommentTarget;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.value.Texts;
-import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class RelationTables {
     /** Constraints have no catalog ids, so they are numbered from this OID in each read. */
     private static final long FIRST_CONSTRAINT_OID = 2_000_000_000L;
+
+    /** The OIDs of {@code pg_type}, {@code pg_class} and {@code pg_constraint}. */
+    private static final long TYPE_CLASS_OID = 1247;
+
+    private static final long RELATION_CLASS_OID = 1259;
+    private static final long CONSTRAINT_CLASS_OID = 2606;
 
     private RelationTables() {}
 
@@ -73,12 +79,18 @@ final class RelationTables {
                                         relation.indexes().stream().map(index -> describeIndex(relation, index)))),
                 defineTable(
                         "pg_constraint",
-                        "oid oid, conname name, contype \"char\", conrelid oid, conindid oid, conkey _int2, conbin text, "
+                        "oid oid, conname name, contype \"char\", conrelid oid, contypid oid, conindid oid, conkey _int2, conbin text, "
                                 + ForeignKeyColumns.DECLARATIONS,
                         """
-                        connamespace oid=2200, conenforced bool=t, contypid oid=0, conparentid oid=0, conislocal bool=t, coninhcount int2=0,
+                        connamespace oid=2200, conenforced bool=t,  conparentid oid=0, conislocal bool=t, coninhcount int2=0,
                         connoinherit bool=f, conperiod bool=f, confdelsetcols _int2""",
-                        catalog -> listConstraints(catalog).stream().map(Constraint::describeConstraint)),
+                        catalog -> listConstraints(catalog).stream()
+                                .map(constraint -> constraint.describeConstraint(catalog))),
+                defineTable(
+                        "pg_description",
+                        "objoid oid, classoid oid, objsubid int4, description text",
+                        "",
+                        RelationTables::listComments),
                 defineTable(
                         PgCatalog.DEFINITIONS_TABLE,
                         "objid oid, objsubid int4, definition text, prettydefinition text",
@@ -90,16 +102,25 @@ final class RelationTables {
             long oid,
             String name,
             String kind,
-            long relationOid,
+            long ownerOid,
             long indexOid,
             @Nullable Row key,
             @Nullable String predicateText,
             String definition,
             @Nullable Object[] foreignKeyValues) {
         @Nullable
-        Object[] describeConstraint() {
+        Object[] describeConstraint(Catalog catalog) {
+            boolean isOnDomain = catalog.types().containsKey((int) ownerOid);
             return ObjectArrays.concat(
-                    listValues(oid, name, kind, relationOid, indexOid, key, predicateText),
+                    listValues(
+                            oid,
+                            name,
+                            kind,
+                            isOnDomain ? 0L : ownerOid,
+                            isOnDomain ? ownerOid : 0L,
+                            indexOid,
+                            key,
+                            predicateText),
                     foreignKeyValues,
                     Object.class);
         }
@@ -139,10 +160,10 @@ final class RelationTables {
         return listValues(
                 relation.oid(),
                 column.name(),
-                type.getOid(),
-                ServerTables.getLength(type),
+                TypeTables.getDeclaredOid(type, column.domain()),
+                TypeTables.getLength(type),
                 index + 1,
-                TypeNames.getTypeModifier(type),
+                TypeTables.getDeclaredModifier(type, column.domain()),
                 type.isArray() ? 1 : 0,
                 column.notNull(),
                 relation.formatDefault(column) != null,
@@ -221,7 +242,62 @@ final class RelationTables {
                 }
             }
         }
+        TypeTables.listDomains(catalog)
+                .forEach(domain -> domain.checks().forEach(check -> {
+                    String text = TypeTables.formatExpression(check.predicate(), catalog);
+                    constraints.add(new Constraint(
+                            FIRST_CONSTRAINT_OID + constraints.size(),
+                            check.name(),
+                            "c",
+                            domain.id(),
+                            0,
+                            null,
+                            text,
+                            "CHECK (" + text + ")",
+                            ForeignKeyColumns.listDefaults()));
+                }));
         return constraints;
+    }
+
+    private static Stream<@Nullable Object[]> listComments(Catalog catalog) {
+        if (catalog.comments().isEmpty()) {
+            return Stream.of();
+        }
+        Stream.Builder<@Nullable Object[]> rows = Stream.builder();
+        Function<CommentTarget, @Nullable String> texts = catalog.comments()::get;
+        catalog.types()
+                .keySet()
+                .forEach(id -> rows.add(listValues(id, TYPE_CLASS_OID, 0, texts.apply(CommentTarget.ofOwner(id)))));
+        listConstraints(catalog)
+                .forEach(constraint -> rows.add(listValues(
+                        constraint.oid,
+                        CONSTRAINT_CLASS_OID,
+                        0,
+                        texts.apply(CommentTarget.ofConstraint((int) constraint.ownerOid, constraint.name)))));
+        CatalogRelation.listRelations(catalog)
+                .filter(relation -> !relation.kind().equals("i"))
+                .forEach(relation -> {
+                    int id = (int) relation.oid();
+                    rows.add(listValues(id, RELATION_CLASS_OID, 0, texts.apply(CommentTarget.ofOwner(id))));
+                    relation.indexes()
+                            .forEach(index -> rows.add(listValues(
+                                    index.oid(),
+                                    RELATION_CLASS_OID,
+                                    0,
+                                    texts.apply(CommentTarget.ofIndex(id, index.name())))));
+                    for (int position = 0, attributeNumber = 0;
+                            position < relation.storedColumns().size();
+                            position++) {
+                        if (!relation.storedColumns().get(position).hidden()) {
+                            rows.add(listValues(
+                                    id,
+                                    RELATION_CLASS_OID,
+                                    ++attributeNumber,
+                                    texts.apply(CommentTarget.ofColumn(id, position))));
+                        }
+                    }
+                });
+        return rows.build().filter(values -> values[3] != null);
     }
 
     /** Lists the SQL text of each view, constraint and index, and with a positive {@code objsubid} that of each index column. */

@@ -5,21 +5,16 @@ import static dev.tidemark.sql.pgcatalog.CatalogTable.defineTable;
 import static dev.tidemark.sql.pgcatalog.CatalogTable.listValues;
 
 import com.google.common.base.Splitter;
-import dev.tidemark.core.SqlType;
-import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.function.ObjectIds;
-import dev.tidemark.sql.function.TypeCategory;
-import dev.tidemark.sql.function.TypeFunction;
-import dev.tidemark.sql.value.TypeNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog tables of types, schemas and users, and the empty ones of features that clients ask about. */
+/** The catalog tables of schemas and users, and the empty ones of features that clients ask about. */
 final class ServerTables {
     static final long TABLE_ACCESS_METHOD = 2;
     static final long INDEX_ACCESS_METHOD = 403;
@@ -31,8 +26,6 @@ final class ServerTables {
     private static final long FIRST_ROLE_OID = 3_000_000_000L;
     private static final String EMPTY_TABLES = """
             pg_collation: oid oid, collname name, collnamespace oid
-            pg_description: objoid oid, classoid oid, objsubid int4, description text
-            pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name
             pg_extension: oid oid, extname name, extowner oid, extnamespace oid, extversion text
             pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
             pg_opclass: oid oid, opcname name, opcdefault bool
@@ -51,13 +44,6 @@ final class ServerTables {
 
     static List<CatalogTable> createTables() {
         List<CatalogTable> tables = new ArrayList<>(List.of(
-                defineTable(
-                        "pg_type",
-                        "oid oid, typname name, typlen int2, typtype \"char\", typcategory \"char\", typispreferred bool, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, typdelim \"char\"",
-                        """
-                        typnamespace oid=11, typowner oid=10, typisdefined bool=t, typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
-                        typndims int4=0, typcollation oid=0, typdefault text, typacl _text""",
-                        _ -> listTypes().map(ServerTables::describeType)),
                 defineTable(
                         "pg_namespace",
                         "oid oid, nspname name",
@@ -86,37 +72,6 @@ final class ServerTables {
                 .split(EMPTY_TABLES)
                 .forEach((name, columns) -> tables.add(defineEmptyTable(name, columns)));
         return tables;
-    }
-
-    static int getLength(SqlType type) {
-        return type.isArray() ? -1 : type.kind().getSizeBytes();
-    }
-
-    private static Stream<SqlType> listTypes() {
-        return TypeNames.listBuiltInKinds().stream()
-                .map(SqlType::of)
-                .flatMap(
-                        type -> type.kind().getArrayOid() == 0 ? Stream.of(type) : Stream.of(type, type.toArrayType()));
-    }
-
-    private static @Nullable Object[] describeType(SqlType type) {
-        TypeKind kind = type.kind();
-        TypeCategory category = TypeCategory.getCategory(type);
-        boolean isPseudo = category == TypeCategory.PSEUDO || category == TypeCategory.UNKNOWN;
-        return listValues(
-                type.getOid(),
-                (type.isArray() ? "_" : "") + kind.getCatalogName(),
-                getLength(type),
-                isPseudo ? "p" : "b",
-                String.valueOf(category.getCode()),
-                TypeCategory.isPreferred(type),
-                type.isArray() ? kind.getOid() : 0,
-                type.isArray() ? 0 : kind.getArrayOid(),
-                TypeFunction.IN.getIdentifier(type),
-                TypeFunction.OUT.getIdentifier(type),
-                TypeFunction.RECV.getIdentifier(type),
-                TypeFunction.SEND.getIdentifier(type),
-                ",");
     }
 
     private static Stream<@Nullable Object[]> describeRoles(Catalog catalog) {

@@ -43,7 +43,7 @@ public sealed interface Action {
     record Truncate(List<StatementPlan.Write> plans) implements Action {}
 
     /**
-     * COPY FROM STDIN. The plan's {@code Input} has the types of {@code columns}, modifiers included.
+     * COPY FROM STDIN. The plan's {@code Input} has the types of {@code columns}, modifiers included. Those of enums have their labels here.
      */
     record CopyIn(StatementPlan.Write plan, String tableName, List<ResultColumn> columns, CopyOptions options)
             implements Action {}

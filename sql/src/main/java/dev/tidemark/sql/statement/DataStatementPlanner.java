@@ -16,6 +16,7 @@ import dev.tidemark.sql.catalog.Privilege;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.ddl.EmptyWrites;
 import dev.tidemark.sql.explain.PlanPrinter;
@@ -375,7 +376,10 @@ final class DataStatementPlanner {
         return new Action.CopyIn(
                 planWrite(binder.bindRows(copy.table(), new Projection(new Relation.Input(input), input), positions)),
                 table.name(),
-                inputColumns,
+                inputColumns.stream()
+                        .map(column -> new ResultColumn(
+                                column.name(), UserTypes.toInputType(context.getCatalog(), column.type())))
+                        .toList(),
                 CopyOptions.parseOptions(copy.options()));
     }
 

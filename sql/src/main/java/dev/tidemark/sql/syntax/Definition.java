@@ -97,6 +97,43 @@ public sealed interface Definition extends StatementNode {
             List<String> granteeNames)
             implements Definition {}
 
+    /** CREATE, ALTER or DROP of an enum or a domain. */
+    sealed interface TypeChange extends Definition {}
+
+    record CreateEnum(QualifiedName name, List<String> labels) implements TypeChange {}
+
+    /** {@code value} has the base type, the default and the nullability. {@code constraints} are checks and a named NOT NULL. */
+    record CreateDomain(QualifiedName name, ColumnSpecification value, List<Constraint> constraints)
+            implements TypeChange {}
+
+    /** ADD VALUE. Without {@code adjacentLabel}, the label is the last. */
+    record AddLabel(
+            QualifiedName name,
+            String label,
+            boolean ifNotExists,
+            @Nullable String adjacentLabel,
+            boolean isAfter) implements TypeChange {}
+
+    record RenameType(QualifiedName name, String newName) implements TypeChange {}
+
+    /** {@code kind} is TYPE or DOMAIN. */
+    record DropTypes(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+            implements TypeChange {}
+
+    /**
+     * COMMENT ON the object {@code name}, or on one of its columns or constraints.
+     *
+     * @param kind null for any relation
+     * @param text null to remove the comment
+     */
+    record Comment(
+            @Nullable ObjectKind kind,
+            QualifiedName name,
+            @Nullable String columnName,
+            @Nullable String constraintName,
+            @Nullable String text)
+            implements Definition {}
+
     /** A statement that only an administrator may run. */
     sealed interface Administration extends Definition {}
 
@@ -128,13 +165,19 @@ public sealed interface Definition extends StatementNode {
         }
     }
 
-    /** The kinds of objects that share the namespace of relations. */
+    /** The kinds of named objects. */
     enum ObjectKind {
         TABLE,
         INDEX,
         VIEW,
         MATERIALIZED_VIEW,
-        SEQUENCE;
+        SEQUENCE,
+        TYPE,
+        DOMAIN;
+
+        public boolean isType() {
+            return this == TYPE || this == DOMAIN;
+        }
 
         @Override
         public String toString() {

@@ -50,12 +50,9 @@ public sealed interface SessionCommand extends StatementNode {
      * REFRESH, COMMENT, ANALYZE or VACUUM, which only check that their objects exist.
      *
      * @param kind the required kind of {@code relations}, or null for any
-     * @param columnName a column that each of them must have
      */
-    record CheckRelations(
-            List<QualifiedName> relations,
-            Definition.@Nullable ObjectKind kind,
-            @Nullable String columnName) implements SessionCommand {}
+    record CheckRelations(List<QualifiedName> relations, Definition.@Nullable ObjectKind kind)
+            implements SessionCommand {}
 
     /** OWNER TO, which a dump has for each relation. Relations have no owners. */
     record SetOwner(CheckRelations check) implements SessionCommand {}

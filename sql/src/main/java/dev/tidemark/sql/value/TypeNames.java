@@ -185,9 +185,14 @@ public final class TypeNames {
         };
     }
 
+    /** Returns {@code type} as SQL text. */
+    public static String quoteType(SqlType type) {
+        return type.userType() == null ? type.toString() : formatType(type, -1);
+    }
+
     /** Returns the SQL name of {@code type} with the modifiers that the result of {@link #getTypeModifier} encodes. */
     public static String formatType(SqlType type, int typeModifier) {
-        String name = type.kind().getSqlName();
+        String name = type.userType() == null ? type.kind().getSqlName() : Texts.quoteIdentifier(type.getCatalogName());
         int payload = typeModifier - HEADER_BYTES;
         String modified = typeModifier < 0
                 ? name

@@ -27,11 +27,15 @@ CREATE FUNCTION pg_catalog.pg_collation_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_type_is_visible(oid) RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_catalog.pg_function_is_visible(oid) RETURN $1 IS NOT NULL;
 
--- Comments, sizes, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
-CREATE FUNCTION pg_catalog.obj_description(oid) RETURN NULL::text;
-CREATE FUNCTION pg_catalog.obj_description(oid, name) RETURN NULL::text;
+CREATE FUNCTION pg_catalog.obj_description(oid) RETURN (SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = 0);
+CREATE FUNCTION pg_catalog.obj_description(oid, name) RETURN
+    (SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = 0
+        AND classoid = CASE $2 WHEN 'pg_type' THEN 1247 WHEN 'pg_class' THEN 1259 WHEN 'pg_constraint' THEN 2606 END);
+CREATE FUNCTION pg_catalog.col_description(oid, int4) RETURN
+    (SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = $2 AND classoid = 1259);
+
+-- Comments on databases and roles, sizes, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
 CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURN NULL::text;
-CREATE FUNCTION pg_catalog.col_description(oid, int4) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_table_size(oid) RETURN NULL::int8;
 CREATE FUNCTION pg_catalog.pg_size_pretty(int8) RETURN $1 || ' bytes';
 CREATE FUNCTION pg_catalog.pg_partition_ancestors(regclass) RETURN unnest(NULL::regclass[]);
@@ -118,20 +122,21 @@ CREATE VIEW information_schema.views AS
 
 CREATE VIEW information_schema.columns AS
     SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, a.attname AS column_name,
-        a.attnum::int4 AS ordinal_position, CASE a.attgenerated WHEN '' THEN d.adbin END AS column_default, CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
-        CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
-        information_schema._pg_char_max_length(t.oid, a.atttypmod) AS character_maximum_length,
-        CASE WHEN t.typname IN ('text', 'varchar', 'bpchar') THEN coalesce((nullif(a.atttypmod, -1) - 4) * 4, 1 << 30) END AS character_octet_length,
-        information_schema._pg_numeric_precision(t.oid, a.atttypmod) AS numeric_precision,
+        a.attnum::int4 AS ordinal_position, CASE a.attgenerated WHEN '' THEN d.adbin END AS column_default, CASE WHEN a.attnotnull OR declared.typnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+        CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typnamespace = 2200 THEN 'USER-DEFINED' ELSE format_type(t.oid, NULL) END AS data_type,
+        information_schema._pg_char_max_length(t.oid, greatest(a.atttypmod, declared.typtypmod)) AS character_maximum_length,
+        CASE WHEN t.typname IN ('text', 'varchar', 'bpchar') THEN coalesce((nullif(greatest(a.atttypmod, declared.typtypmod), -1) - 4) * 4, 1 << 30) END AS character_octet_length,
+        information_schema._pg_numeric_precision(t.oid, greatest(a.atttypmod, declared.typtypmod)) AS numeric_precision,
         CASE WHEN t.typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2 WHEN t.typname = 'numeric' THEN 10 END AS numeric_precision_radix,
-        information_schema._pg_numeric_scale(t.oid, a.atttypmod) AS numeric_scale,
+        information_schema._pg_numeric_scale(t.oid, greatest(a.atttypmod, declared.typtypmod)) AS numeric_scale,
         CASE WHEN t.typname = 'date' THEN 0
-            WHEN t.typcategory IN ('D', 'T') THEN coalesce(nullif(a.atttypmod, -1) & 65535, 6) END AS datetime_precision,
+            WHEN t.typcategory IN ('D', 'T') THEN coalesce(nullif(greatest(a.atttypmod, declared.typtypmod), -1) & 65535, 6) END AS datetime_precision,
         NULL::text AS interval_type, NULL::int4 AS interval_precision,
         NULL::name AS character_set_catalog, NULL::name AS character_set_schema, NULL::name AS character_set_name,
         NULL::name AS collation_catalog, NULL::name AS collation_schema, NULL::name AS collation_name,
-        NULL::name AS domain_catalog, NULL::name AS domain_schema, NULL::name AS domain_name,
-        current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, t.typname AS udt_name,
+        CASE declared.typtype WHEN 'd' THEN current_database() END AS domain_catalog, CASE declared.typtype WHEN 'd' THEN 'public'::name END AS domain_schema,
+        CASE declared.typtype WHEN 'd' THEN declared.typname END AS domain_name,
+        current_database() AS udt_catalog, CASE t.typnamespace WHEN 2200 THEN 'public' ELSE 'pg_catalog' END::name AS udt_schema, t.typname AS udt_name,
         NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int4 AS maximum_cardinality,
         a.attnum::text AS dtd_identifier, 'NO' AS is_self_referencing, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
         CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation, s.seqstart::text AS identity_start,
@@ -139,11 +144,21 @@ CREATE VIEW information_schema.columns AS
         CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END AS identity_cycle, CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
         CASE WHEN a.attgenerated <> '' THEN d.adbin END AS generation_expression,
         CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
-    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid JOIN pg_catalog.pg_type declared ON declared.oid = a.atttypid
+        JOIN pg_catalog.pg_type t ON t.oid = CASE declared.typtype WHEN 'd' THEN declared.typbasetype ELSE declared.oid END
         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
         LEFT JOIN (pg_catalog.pg_depend o JOIN pg_catalog.pg_sequence s ON s.seqrelid = o.objid AND o.deptype = 'i')
             ON o.refobjid = a.attrelid AND o.refobjsubid = a.attnum
     WHERE c.relkind IN ('r', 'v') AND n.nspname <> 'tidemark';
+
+CREATE VIEW information_schema.domains AS
+    SELECT current_database() AS domain_catalog, 'public'::name AS domain_schema, d.typname AS domain_name,
+        CASE WHEN t.typnamespace = 2200 THEN 'USER-DEFINED' ELSE format_type(t.oid, NULL) END AS data_type,
+        information_schema._pg_char_max_length(t.oid, d.typtypmod) AS character_maximum_length,
+        information_schema._pg_numeric_precision(t.oid, d.typtypmod) AS numeric_precision,
+        information_schema._pg_numeric_scale(t.oid, d.typtypmod) AS numeric_scale, d.typdefault AS domain_default, current_database() AS udt_catalog,
+        CASE t.typnamespace WHEN 2200 THEN 'public' ELSE 'pg_catalog' END::name AS udt_schema, t.typname AS udt_name
+    FROM pg_catalog.pg_type d JOIN pg_catalog.pg_type t ON t.oid = d.typbasetype;
 
 CREATE VIEW information_schema.table_constraints AS
     SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, k.conname AS constraint_name,

@@ -2,12 +2,16 @@ package dev.tidemark.sql.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.UserType;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -21,16 +25,23 @@ class ValueFormatsTest {
     @Property(tries = 5000, seed = "1")
     void randomBinaryInputIsReadOrRefused(
             @ForAll TypeKind kind, @ForAll boolean isArray, @ForAll @Size(max = 24) byte[] bytes) {
-        SqlType type = new SqlType(kind, -1, 0, isArray);
+        SqlType type = createType(kind, isArray);
         assertRoundTrip(type, () -> ValueFormats.parseBinary(bytes, 0, bytes.length, type));
     }
 
     @Property(tries = 20_000, seed = "1")
     void randomTextInputIsReadOrRefused(
             @ForAll TypeKind kind, @ForAll boolean isArray, @ForAll("createTexts") String text) {
-        SqlType type = new SqlType(kind, -1, 0, isArray);
+        SqlType type = createType(kind, isArray);
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
         assertRoundTrip(type, () -> ValueFormats.parseText(bytes, 0, bytes.length, type, ZoneOffset.UTC));
+    }
+
+    private static SqlType createType(TypeKind kind, boolean isArray) {
+        Map<String, String> valuesByLabel =
+                Maps.uniqueIndex(EnumValues.createValues(List.of("", "x", "12")), EnumValues::getLabel);
+        return new SqlType(
+                kind, -1, 0, isArray, kind == TypeKind.ENUM ? new UserType(20_000, "grade", valuesByLabel) : null);
     }
 
     @Provide

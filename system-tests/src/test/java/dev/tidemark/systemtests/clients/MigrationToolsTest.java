@@ -116,7 +116,7 @@ class MigrationToolsTest {
     @Test
     void alembicGeneratesAppliesAndRevertsRevisions(@TempDir Path directory) throws Exception {
         assertThat(runProgram("python", MIGRATIONS.resolve("migrate_alembic.py"), toLibpqUrl(url), directory))
-                .containsSubsequence("rows: [(100, 1, 150, '2')]", "rows: [(100, 1, '2.00')]");
+                .containsSubsequence("rows: [(100, 1, 'open', 150, '2')]", "rows: [(100, 1, 'open', '2.00')]");
     }
 
     @Test
@@ -145,6 +145,9 @@ class MigrationToolsTest {
                 "SELECT * FROM carriers ORDER BY id",
                 "SELECT id, number, carrier_id, status, terms, extract(epoch FROM created_at) FROM tenders ORDER BY id",
                 "SELECT * FROM notes ORDER BY body",
+                "SELECT * FROM lanes ORDER BY mode",
+                "SELECT * FROM land_lanes",
+                "SELECT classoid, objsubid, description FROM pg_description WHERE objoid >= 16384 ORDER BY 3",
                 "SELECT * FROM tender_counts ORDER BY name",
                 "SELECT conname, contype FROM pg_constraint WHERE connamespace = 2200 AND contype <> 'n' ORDER BY 1")) {
             assertThat(queryRows(url, query)).as(query).isEqualTo(queryRows(sourceUrl, query));
@@ -154,6 +157,7 @@ class MigrationToolsTest {
             "INSERT INTO tenders (carrier_id) VALUES (3) RETURNING id, number",
             "INSERT INTO carriers (name) VALUES ('NORTH') ON CONFLICT (lower(name)) DO NOTHING",
             "INSERT INTO tenders (terms) VALUES ('{\"n\": 7}') ON CONFLICT (((terms ->> 'n')::int)) WHERE status IN ('open', 'won') AND terms IS NOT NULL DO NOTHING",
+            "INSERT INTO lanes DEFAULT VALUES RETURNING *",
             "DELETE FROM carriers WHERE id = 1",
             "SELECT count(*) FROM open_tenders"
         };

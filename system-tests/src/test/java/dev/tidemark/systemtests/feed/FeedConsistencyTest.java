@@ -290,7 +290,7 @@ class FeedConsistencyTest {
             case FeedMessage.Begin begin -> begin.position();
             case FeedMessage.Change change -> change.position();
             case FeedMessage.Commit commit -> commit.position();
-            case FeedMessage.Description _ -> 0;
+            case FeedMessage.Description _, FeedMessage.TypeName _ -> 0;
         };
     }
 }

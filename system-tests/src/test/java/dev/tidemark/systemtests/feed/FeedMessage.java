@@ -23,6 +23,9 @@ sealed interface FeedMessage {
 
     record Description(int tableId, String name, char identity, List<DescribedColumn> columns) implements FeedMessage {}
 
+    /** Precedes the description of a table with a column of a type that is not built in. */
+    record TypeName(int oid, String name) implements FeedMessage {}
+
     record DescribedColumn(String name, boolean isKey, int typeOid, int typeModifier) {}
 
     /** {@code tuples} has the old row under K or O, and the new one under N. */
@@ -43,6 +46,7 @@ sealed interface FeedMessage {
                 data.getLong();
                 yield commit;
             }
+            case 'Y' -> new TypeName(data.getInt(), decodeName(data) + "." + decodeName(data));
             case 'R' -> decodeDescription(data);
             case 'I', 'U', 'D' -> new Change(position, type, data.getInt(), decodeTuples(data));
             default -> throw new AssertionError("unexpected message type " + type);

@@ -96,6 +96,31 @@ class ReplicationProtocolTest {
     }
 
     @Test
+    void describesEnumsAndSendsTheirLabels() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TYPE side AS ENUM ('north')",
+                "CREATE TABLE docks (side side PRIMARY KEY, others side[])",
+                "CREATE PUBLICATION docks FOR TABLE docks",
+                "SELECT tidemark.create_slot('docks', 'docks')",
+                "ALTER TYPE side ADD VALUE 'east' BEFORE 'north'",
+                "INSERT INTO docks VALUES ('east', '{north}')");
+        int oid = Integer.parseInt(readText("SELECT 'side'::regtype::oid"));
+        try (FeedConsumer consumer = new FeedConsumer(getUrl(2), "docks", "docks", 0, false)) {
+            List<FeedMessage> messages = consumer.readTransaction();
+            assertThat(messages.subList(1, 3))
+                    .containsExactly(
+                            new FeedMessage.TypeName(oid, "public.side"),
+                            new FeedMessage.TypeName(oid + 1, "public._side"));
+            assertThat(((FeedMessage.Description) messages.get(3)).columns())
+                    .extracting(FeedMessage.DescribedColumn::typeOid)
+                    .containsExactly(oid, oid + 1);
+            assertThat(((FeedMessage.Change) messages.get(4)).tuples().get('N')).containsExactly("east", "{north}");
+            consumer.finishStream();
+        }
+    }
+
+    @Test
     void pgRecvlogicalCreatesReadsAndDropsASlot(@TempDir Path directory) throws Exception {
         executeAll(
                 connection,

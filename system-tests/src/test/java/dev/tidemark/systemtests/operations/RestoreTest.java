@@ -70,6 +70,12 @@ class RestoreTest {
                     "INSERT INTO scans VALUES (1, 2, 1), (2, 1, 1)",
                     "CREATE SEQUENCE scan_ids START 100 INCREMENT 10",
                     "SELECT nextval('scan_ids')",
+                    "CREATE TYPE grade AS ENUM ('poor', 'good')",
+                    "ALTER TYPE grade ADD VALUE 'fair' BEFORE 'good'",
+                    "CREATE DOMAIN readable AS grade CHECK (VALUE > 'poor')",
+                    "CREATE TABLE grades (grade readable)",
+                    "INSERT INTO grades VALUES ('good'), ('fair')",
+                    "COMMENT ON COLUMN grades.grade IS 'of the print'",
                     "GRANT SELECT ON scans TO PUBLIC");
             source.runBackupCommand("create", directory.resolve("barcodes")).getSuccessfulOutput();
 
@@ -171,6 +177,12 @@ class RestoreTest {
                     .isEqualTo("{=r/tidemark}");
             assertThat(Long.parseLong(queryText(target, "SELECT nextval('scan_ids')")))
                     .isGreaterThanOrEqualTo(110);
+            assertThat(
+                            queryText(
+                                    target,
+                                    "SELECT min(grade), enum_range(max(grade)), col_description('grades'::regclass, 1) FROM grades"))
+                    .isEqualTo("fair {poor,fair,good} of the print");
+            assertState(target, "INSERT INTO grades VALUES ('poor')", "23514");
             executeOnCluster(target, "DELETE FROM barcodes WHERE id = 1");
             assertThat(queryText(target, "SELECT count(*) FROM scans")).isEqualTo("0");
         }

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 
-/** A session on a cluster and one on a new PostgreSQL database. Closing it drops the relations that it created. */
+/** A session on a cluster and one on a new PostgreSQL database. Closing it drops the relations and types that it created. */
 final class DatabasePair implements AutoCloseable {
     private final Connection tidemark;
     private final Connection postgres;
@@ -54,6 +54,12 @@ final class DatabasePair implements AutoCloseable {
                     FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm', 'S') ORDER BY relkind = 'S'""")) {
                 while (relations.next()) {
                     drops.add(relations.getString(1));
+                }
+            }
+            try (ResultSet types = statement.executeQuery(
+                    "SELECT 'DROP TYPE IF EXISTS ' || quote_ident(typname) || ' CASCADE' FROM pg_type WHERE typtype IN ('d', 'e')")) {
+                while (types.next()) {
+                    drops.add(types.getString(1));
                 }
             }
             for (String drop : drops) {

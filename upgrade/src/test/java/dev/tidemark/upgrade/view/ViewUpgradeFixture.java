@@ -15,6 +15,7 @@ import dev.tidemark.sql.statement.PlannerFixture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -129,7 +130,7 @@ public final class ViewUpgradeFixture {
                 view.resultTable(),
                 isRelease3 ? view.namedColumns() : null,
                 isRelease3 && view.schemaReferences() instanceof SchemaReferences references
-                        ? new SchemaReferences(references.wholeRowTableIds(), references.regclassIds(), null)
+                        ? new SchemaReferences(references.wholeRowTableIds(), references.regclassIds(), null, Set.of())
                         : null,
                 0,
                 null,
