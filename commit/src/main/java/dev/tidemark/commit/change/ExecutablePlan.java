@@ -172,6 +172,10 @@ public final class ExecutablePlan {
         return settingNames;
     }
 
+    public Set<Integer> getSequenceIds() {
+        return sequenceIds;
+    }
+
     public boolean usesSequence(int sequenceId) {
         return sequenceIds.contains(sequenceId);
     }

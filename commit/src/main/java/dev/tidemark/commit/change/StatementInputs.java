@@ -143,22 +143,29 @@ final class StatementInputs {
 
         @Override
         public long allocateSequenceValue(int sequenceId) {
-            return host.allocateSequenceValue(sequenceId, 1);
+            return drawValue(sequenceId, 1);
         }
 
         @Override
         public long allocateSequenceValue(int sequenceId, Row row, long lowerBound, long expectedCount) {
             if (!mayRepeat.getAsBoolean()) {
-                return host.allocateSequenceValue(sequenceId, expectedCount);
+                return drawValue(sequenceId, expectedCount);
             }
             DrawnValue drawn =
                     earlierValues == null ? null : earlierValues.takeValue(sequenceId, row.hashCode(), lowerBound);
             if (drawn == null) {
-                drawn = new DrawnValue(
-                        sequenceId, row.hashCode(), host.allocateSequenceValue(sequenceId, expectedCount));
+                drawn = new DrawnValue(sequenceId, row.hashCode(), drawValue(sequenceId, expectedCount));
                 sequenceValues.add(drawn);
+            } else {
+                host.reportSequenceValue(context, sequenceId, drawn.value(), false);
             }
             return drawn.value();
+        }
+
+        private long drawValue(int sequenceId, long expectedCount) {
+            long value = host.allocateSequenceValue(sequenceId, expectedCount);
+            host.reportSequenceValue(context, sequenceId, value, true);
+            return value;
         }
     }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,9 @@ public interface TransactionHost {
 
     /** {@code expectedCount} is how many values the statement is about to take, including this one. */
     long allocateSequenceValue(int sequenceId, long expectedCount);
+
+    /** Reports that the statement of {@code context} uses {@code value}, which {@code isNew} unless an earlier evaluation has drawn it. */
+    default void reportSequenceValue(StatementContext context, int sequenceId, long value, boolean isNew) {}
 
     List<Row> readSystemRelation(String name, Row arguments);
 }

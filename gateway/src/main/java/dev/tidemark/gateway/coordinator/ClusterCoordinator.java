@@ -156,7 +156,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                             throw SqlException.createUnsupported("reading " + name + " in DDL");
                         },
                         null,
-                        planned.session()))) {
+                        planned.session(),
+                        null))) {
             state.setCancellation(cancellation);
             return CatalogCommit.commitChange(state, planned);
         }

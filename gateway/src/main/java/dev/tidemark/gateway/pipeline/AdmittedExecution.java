@@ -62,7 +62,8 @@ public sealed class AdmittedExecution permits OpenTransaction {
                 resources.settings().getCommitTimestamp(),
                 resources.systemRelations(),
                 resources.work()::runWithoutPermit,
-                resources.locks());
+                resources.locks(),
+                resources.sequences());
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */

@@ -12,6 +12,7 @@ import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.monitor.StatementStatistics;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.wire.MessageWriter;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -29,6 +30,7 @@ public record SessionResources(
         SessionSettings settings,
         SessionCatalog catalog,
         SessionLocks locks,
+        SessionSequences sequences,
         SessionActivity activity,
         MessageWriter writer,
         GatewayMetrics metrics,

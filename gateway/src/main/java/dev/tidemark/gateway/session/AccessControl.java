@@ -193,6 +193,14 @@ final class AccessControl {
         return null;
     }
 
+    /** {@code currval} and {@code lastval}. */
+    boolean mayReadSequence(int sequenceId) {
+        Catalog catalog = services.coordinator().getCatalog();
+        Identity current = resolveIdentity(getCurrentUserName(), catalog);
+        return current.hasPrivilege(catalog, sequenceId, Privilege.USAGE)
+                || current.hasPrivilege(catalog, sequenceId, Privilege.SELECT);
+    }
+
     /** {@code nextval} in a query. */
     void checkSequenceUsage(int sequenceId) {
         Catalog catalog = services.coordinator().getCatalog();

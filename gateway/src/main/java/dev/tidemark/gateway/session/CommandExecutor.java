@@ -92,7 +92,9 @@ final class CommandExecutor {
                         SqlError.of(SqlState.SUCCESSFUL_COMPLETION, "relations and types have no owner, skipping"));
             }
             case SessionCommand.Close close -> closePortal(close.name());
-            case SessionCommand.Discard(boolean all) when all -> discardAll();
+            case SessionCommand.Discard(String target) when target == null -> discardAll();
+            case SessionCommand.Discard(String target)
+            when "sequences".equals(target) -> resources.sequences().discardValues();
             case SessionCommand.Discard _, SessionCommand.NoOperation _ -> {}
             default -> throw new IllegalStateException("not a command that changes the session: " + command);
         }
@@ -168,5 +170,6 @@ final class CommandExecutor {
         store.closePortalsAndCursors();
         store.removeNamedStatements();
         machine.releaseSessionLocks();
+        resources.sequences().discardValues();
     }
 }

@@ -19,6 +19,7 @@ import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.settings.SettingValues;
 import dev.tidemark.gateway.statement.CommittedResults;
+import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.FrontendMessage.Signal;
@@ -87,6 +88,7 @@ final class Session implements AutoCloseable {
                 settings,
                 catalog,
                 new SessionLocks(services.coordinator(), activity),
+                new SessionSequences(),
                 activity,
                 writer,
                 services.metrics(),

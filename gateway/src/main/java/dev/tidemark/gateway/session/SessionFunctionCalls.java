@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Evaluates the {@link SessionFunctions} of one statement. The session's queue must be answered. */
@@ -45,6 +46,7 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
     private final SessionResources resources;
     private final TransactionMachine machine;
     private final AccessControl access;
+    private final StatementContext context;
     private final Map<Row, SequenceCounts> countsByRelation = new HashMap<>();
     private final List<SequenceValue> sequenceValues = new ArrayList<>();
     private int remainingRowCount;
@@ -78,7 +80,9 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
         }
     }
 
-    SessionFunctionCalls(SessionResources resources, TransactionMachine machine, AccessControl access) {
+    SessionFunctionCalls(
+            SessionResources resources, TransactionMachine machine, AccessControl access, StatementContext context) {
+        this.context = context;
         this.resources = resources;
         this.machine = machine;
         this.access = access;
@@ -106,7 +110,7 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
     }
 
     /** Returns the values of {@code outputs} for each of {@code inputs}, in order. A disconnect ends a wait. */
-    List<Row> evaluateRows(List<Expression> outputs, List<Row> inputs, StatementContext context) {
+    List<Row> evaluateRows(List<Expression> outputs, List<Row> inputs) {
         Evaluator evaluator = ExpressionCompiler.compile(new Expression.Tuple(outputs, SqlType.RECORD));
         remainingRowCount = inputs.size();
         return resources
@@ -187,7 +191,7 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
         if (!sequenceValues.isEmpty()) {
             throw SqlException.createUnsupported("nextval after setval in one statement");
         }
-        return countsByRelation
+        long value = countsByRelation
                 .computeIfAbsent(relation, _ -> {
                     access.checkSequenceUsage((int) relation.getLong(0));
                     return new SequenceCounts(Sequences.getSequence(
@@ -197,6 +201,26 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
                             relation));
                 })
                 .takeValue();
+        resources.sequences().recordValue(context.startMicros(), (int) relation.getLong(0), value, true);
+        return value;
+    }
+
+    @Override
+    public String formatLastValues() {
+        if (!sequenceValues.isEmpty()) {
+            throw SqlException.createUnsupported("currval or lastval after setval in one statement");
+        }
+        return resources.sequences().formatValues(context.startMicros(), Set.of(), access::mayReadSequence);
+    }
+
+    /** Must be called once the calls of {@code setval} have succeeded. */
+    void recordSetValues() {
+        sequenceValues.stream()
+                .filter(SequenceValue::isUsed)
+                .forEach(change -> resources
+                        .sequences()
+                        .recordValue(
+                                context.startMicros(), (int) change.relation().getLong(0), change.value(), false));
     }
 
     @Override

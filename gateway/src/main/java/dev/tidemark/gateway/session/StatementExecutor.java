@@ -59,6 +59,7 @@ final class StatementExecutor {
     private final ResultWriter results;
     private final CommandExecutor commands;
     private final StatementSeeds seeds;
+    private final StatementContexts contexts;
     private final StatementStore store;
     private final CursorStore cursors;
 
@@ -87,6 +88,7 @@ final class StatementExecutor {
         this.preparer = preparer;
         this.store = store;
         this.seeds = new StatementSeeds(services.registry().getRandom());
+        this.contexts = new StatementContexts(resources, machine, access);
         this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
         this.commands = new CommandExecutor(machine, resources, store, preparer, results);
@@ -174,11 +176,7 @@ final class StatementExecutor {
         } else if (compiled.localQuery() != null || !compiled.settingChanges().isEmpty()) {
             machine.answerQueue();
         }
-        StatementContext context = new StatementContext(
-                portal.getParameters(),
-                startMicros,
-                drawSeed(),
-                portal.getStatement().addLiteralZone(settings.captureValues()));
+        StatementContext context = contexts.createContext(portal, startMicros, drawSeed());
         if (!compiled.planned().probes().isEmpty()) {
             new PlanProber(resources, context).choosePlan(portal);
         }
@@ -238,9 +236,12 @@ final class StatementExecutor {
         // The query may have been planned again.
         List<Expression> outputs =
                 Objects.requireNonNull(((Action.Query) portal.getPlan().getAction()).sessionOutputs());
-        SessionFunctionCalls calls = new SessionFunctionCalls(resources, machine, access);
-        List<Row> rows = calls.evaluateRows(outputs, inputs, context);
-        LongConsumer sender = _ -> results.sendRows(portal, rows, maxRowCount, getZone());
+        SessionFunctionCalls calls = new SessionFunctionCalls(resources, machine, access, context);
+        List<Row> rows = calls.evaluateRows(outputs, inputs);
+        LongConsumer sender = _ -> {
+            calls.recordSetValues();
+            results.sendRows(portal, rows, maxRowCount, getZone());
+        };
         if (SessionFunctionCalls.changesCatalog(portal.getPlan())) {
             executeDdl(portal, SequenceValue.planChanges(calls.getSequenceValues()), context, position, sender);
         } else {

@@ -34,6 +34,7 @@ import dev.tidemark.gateway.stage.StageClient;
 import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Progress;
+import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -507,6 +508,13 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
             sequenceBlocks = new SequenceBlocks(state.getCluster().sequences(), liveTransaction);
         }
         return sequenceBlocks.allocateValue(sequenceId, expectedCount, getCancellation());
+    }
+
+    @Override
+    public void reportSequenceValue(StatementContext context, int sequenceId, long value, boolean isNew) {
+        if (state.getOptions().sequences() instanceof SessionSequences sequences) {
+            sequences.recordCount(context.startMicros(), sequenceId, value, isNew, liveTransaction.getCatalog());
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.LockingSession;
+import dev.tidemark.gateway.statement.SessionSequences;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -24,13 +25,14 @@ public record TransactionOptions(
 
         BiFunction<String, Row, List<Row>> systemRelations,
         @Nullable Consumer<Runnable> leaseWaitRunner,
-        @Nullable LockingSession session) {
+        @Nullable LockingSession session,
+        @Nullable SessionSequences sequences) {
     /** Creates the options of a transaction that belongs to no session. */
     public TransactionOptions(
             @Nullable Long asOfTimestamp,
             @Nullable Integer replicaIndex,
             long lastCommitTimestamp,
             BiFunction<String, Row, List<Row>> systemRelations) {
-        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null);
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null, null);
     }
 }

@@ -47,7 +47,7 @@ final class SimulatedClient {
     private static final WriteOptions SPLIT = new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false);
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS =
-            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null);
+            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null, null);
 
     /** The simulations without views have the same tables, so they share plans. */
     private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
@@ -150,7 +150,7 @@ final class SimulatedClient {
     CommitReport executeUnderLocks(String sql, LockingSession session) {
         TransactionId id = createId(true);
         try (Transaction transaction = coordinator.beginTransaction(
-                new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, session))) {
+                new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, session, null))) {
             return PipelineStep.commitSteps(
                     transaction, List.of(new PipelineStep(createStatement(sql), id, true)), id, new Cancellation());
         }

@@ -80,7 +80,7 @@ final class CallBinder {
             Expression call = context.getFunctions()
                     .resolveFunction(
                             name,
-                            name.equals("nextval") || name.equals("setval")
+                            name.equals("nextval") || name.equals("setval") || name.equals("currval")
                                     ? resolveSequenceName(arguments)
                                     : arguments);
             context.getSessionCalls().noteCall(call);

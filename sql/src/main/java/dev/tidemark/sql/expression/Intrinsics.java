@@ -27,6 +27,9 @@ public final class Intrinsics {
     /** The time zone in which the statement was prepared, if the session has changed its zone since. No client can set it. */
     public static final String LITERAL_ZONE_SETTING = "$literal_timezone";
 
+    /** Holds the results of {@code currval} and {@code lastval}. No client can set it. */
+    public static final String SEQUENCE_VALUES_SETTING = "$sequence_values";
+
     /** The value of {@code now()}. */
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The name of the session's time zone. */

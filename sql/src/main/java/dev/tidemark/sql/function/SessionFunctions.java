@@ -38,6 +38,9 @@ public final class SessionFunctions {
         /** {@code relation} is a {@code regclass} value. */
         long takeNextValue(Row relation);
 
+        /** Returns the current values in the format of {@link LastValues}. */
+        String formatLastValues();
+
         /** The next value is {@code value}, or if that {@code isUsed} its successor. */
         void setValue(Row relation, long value, boolean isUsed);
     }

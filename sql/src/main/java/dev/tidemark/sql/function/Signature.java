@@ -13,7 +13,7 @@ import java.util.List;
  * The declaration of one overload, written as {@code name(type,...):result}.
  *
  * <p>Types have their catalog names, or are {@code any}, {@code anyelement}, {@code anyenum} or {@code anyarray}. A last type that ends in
- * {@code ...} repeats at least once. The trailing pseudo-parameters {@code $zone}, {@code $now} and {@code $entropy} are
+ * {@code ...} repeats at least once. The trailing pseudo-parameters {@code $zone}, {@code $now}, {@code $values} and {@code $entropy} are
  * supplied by resolution. A token such as {@code #2} among them is a version: it replaces the earlier overload for new
  * statements, while stored definitions keep the earlier results. A set-returning function may list several results as {@code name type}.
  *
@@ -71,6 +71,7 @@ record Signature(
                 case "$zone" -> hiddenArguments.add(Intrinsics.TIME_ZONE);
                 case "$now" -> hiddenArguments.add(Intrinsics.NOW);
                 case "$entropy" -> hiddenArguments.add(Entropy.UNSEEDED);
+                case "$values" -> hiddenArguments.add(Intrinsics.createSetting(Intrinsics.SEQUENCE_VALUES_SETTING));
                 case "#2" -> {}
                 default -> parameters.add(Formal.parseFormal(parameter.replace(VARIADIC_SUFFIX, "")));
             }

@@ -48,6 +48,7 @@ final class SystemFunctions {
         registry.define(Sleep.FUNCTION_NAME + "(float8):void", Sleep::sleepSeconds);
         SessionFunctions.defineAll(registry);
         SequenceFunctions.defineAll(registry);
+        LastValues.defineAll(registry);
         TypeFunctions.defineAll(registry);
         ObjectIdentifiers.defineAll(registry);
     }

@@ -208,9 +208,17 @@ public final class LiteralNormalizer {
                     SqlLexer.OF,
                     SqlLexer.COMMA -> true;
             case SqlLexer.OPEN_BRACKET -> StatementSplitter.getType(tokens, index - 2) == SqlLexer.ARRAY;
-            case SqlLexer.OPEN -> StatementSplitter.getType(tokens, index - 2) != SqlLexer.EXTRACT;
+            case SqlLexer.OPEN ->
+                StatementSplitter.getType(tokens, index - 2) != SqlLexer.EXTRACT && !namesSequence(tokens, index);
             default -> isTypedLiteral(tokens, index);
         };
+    }
+
+    /** A plan that looked the name up would have the names of all relations, and so change with any DDL. */
+    private static boolean namesSequence(List<Token> tokens, int index) {
+        return StatementSplitter.getType(tokens, index - 2) == SqlLexer.IDENTIFIER
+                && (Ascii.equalsIgnoreCase(tokens.get(index - 2).getText(), "currval")
+                        || Ascii.equalsIgnoreCase(tokens.get(index - 2).getText(), "nextval"));
     }
 
     /** The sign is part of the literal in {@code -(2147483648)}, which is an integer although 2147483648 is a bigint. */

@@ -128,7 +128,7 @@ final class SessionCommandBuilder {
                 if (name != null && !DISCARD_TARGETS.contains(name)) {
                     throw Tokens.createSyntaxError("syntax error", context.getStop());
                 }
-                yield new SessionCommand.Discard(name == null);
+                yield new SessionCommand.Discard(name);
             }
             case RefreshContext refresh ->
                 new SessionCommand.CheckRelations(

@@ -94,6 +94,9 @@ public final class Plans {
     /** Refuses {@code plan} for {@code purpose}, which follows its changes, if its result can change without a write. */
     public static void checkIndependentOfTime(Plan plan, String purpose) {
         visitExpressions(plan, expression -> {
+            if (Expressions.collectSettings(expression).contains(Intrinsics.SEQUENCE_VALUES_SETTING)) {
+                throw SqlException.createUnsupported(purpose + " that depends on currval or lastval");
+            }
             if (Expressions.containsNode(expression, Intrinsics::readsTimeOrSeed)) {
                 throw SqlException.createUnsupported(purpose + " that depends on now() or random values")
                         .getError()

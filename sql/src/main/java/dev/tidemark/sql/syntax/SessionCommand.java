@@ -40,8 +40,8 @@ public sealed interface SessionCommand extends StatementNode {
     /** A null {@code name} stands for ALL. */
     record Deallocate(@Nullable String name) implements SessionCommand {}
 
-    /** DISCARD ALL if {@code all}; the other forms have nothing to discard. */
-    record Discard(boolean all) implements SessionCommand {}
+    /** {@code target} is null for DISCARD ALL. */
+    record Discard(@Nullable String target) implements SessionCommand {}
 
     /** A null {@code name} stands for ALL. */
     record Close(@Nullable String name) implements SessionCommand {}

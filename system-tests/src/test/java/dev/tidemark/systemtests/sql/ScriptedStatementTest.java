@@ -46,6 +46,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "domains.sql, false",
         "domains.sql, true",
         "comments.sql, false",
+        "last-values.sql, false",
+        "last-values.sql, true",
         "windows.sql, false",
         "padding.sql, false",
         "padding.sql, true",
