@@ -126,7 +126,7 @@ public final class Gateway implements AutoCloseable {
         UserDirectory users =
                 new UserDirectory(options.initialUser(), options.passwordRequired(), options.clusterSecret());
         registry.watchDroppedUsers(users, coordinator::getCatalog);
-        SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users);
+        SystemRelations systemRelations = SystemRelations.create(coordinator, directory, leader, users, transport);
         PlanCache planCache = new PlanCache(
                 new Planner(systemRelations.getObjects(), ScramVerifier::encodePassword),
                 coordinator.getResources().cacheBytes(),
@@ -201,7 +201,8 @@ public final class Gateway implements AutoCloseable {
                             coordinator,
                             new SessionDirectory(registry, transport, coordinator::getTopology),
                             leader,
-                            new UserDirectory(GatewayOptions.DEFAULT_USER, false, () -> ""))
+                            new UserDirectory(GatewayOptions.DEFAULT_USER, false, () -> ""),
+                            transport)
                     .getObjects());
         }
     }

@@ -7,6 +7,7 @@ import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.disk.WorkerUsage;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.LookUpProtocol;
+import dev.tidemark.commit.protocol.StorageProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.codec.Codec;
@@ -130,6 +131,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
         transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);
+        transport.register(StorageProtocol.GET_REPORT, _ -> worker.reads.reportStorage());
         transport.register(WorkerProtocol.READ_CHANGES, worker.reads::readChanges);
         worker.registerGauges(meters);
         worker.maintenance.scheduleWithFixedDelay(

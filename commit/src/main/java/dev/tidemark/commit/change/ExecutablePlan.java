@@ -10,6 +10,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.dataflow.operator.DataflowPlan;
+import dev.tidemark.dataflow.operator.PlanProfile;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ReturnedTables;
@@ -57,20 +58,14 @@ public final class ExecutablePlan {
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
 
-    private ExecutablePlan(StatementPlan plan, Catalog catalog) {
+    private ExecutablePlan(StatementPlan plan, Catalog catalog, @Nullable PlanProfile profile) {
         this.plan = plan;
         Catalog readCatalog = PlanFootprint.restrictCatalog(ReturnedTables.extendCatalog(catalog, plan), plan.source());
         List<StatementPlan.Part> parts = plan instanceof StatementPlan.Write write ? write.parts() : List.of();
         privateCatalog = catalog.isPrivate() ? catalog : null;
         heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
                 + (catalog.isPrivate() ? PlanFootprint.estimateCopyBytes(catalog) : 0);
-        if (plan instanceof StatementPlan.Query) {
-            dataflow = DataflowPlan.compile(plan.source(), readCatalog);
-        } else {
-            dataflow = parts.isEmpty()
-                    ? DataflowPlan.compileWrite(plan.source(), readCatalog)
-                    : DataflowPlan.compileParts(plan.source(), parts, readCatalog);
-        }
+        dataflow = DataflowPlan.compileStatement(plan, readCatalog, profile);
         partTables =
                 parts.stream().map(part -> catalog.getTable(part.tableId())).toList();
         targetTable = plan instanceof StatementPlan.Write write ? catalog.getTable(write.tableId()) : null;
@@ -95,6 +90,7 @@ public final class ExecutablePlan {
                 : null;
         callsSleep = Plans.callsSleep(plan.source());
         deterministic = !callsSleep
+                && profile == null
                 && settingNames.isEmpty()
                 && !Plans.containsNode(plan.source(), ExecutablePlan::variesByExecution);
         singleScanQuery = targetTable == null && RowLocalWrite.collectSteps(plan.source(), new ArrayList<>()) != null;
@@ -107,7 +103,12 @@ public final class ExecutablePlan {
     }
 
     public static ExecutablePlan compile(StatementPlan plan, Catalog catalog) {
-        return new ExecutablePlan(plan, catalog);
+        return new ExecutablePlan(plan, catalog, null);
+    }
+
+    /** Returns a plan for one EXPLAIN ANALYZE, whose operators count their work in {@code profile}. It shares no result. */
+    public static ExecutablePlan compileProfiled(StatementPlan plan, Catalog catalog, PlanProfile profile) {
+        return new ExecutablePlan(plan, catalog, profile);
     }
 
     /** Compiles the result of {@link #getEncoded}. */

@@ -11,6 +11,7 @@ import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled plan. It is immutable, so any thread may start dataflows from it. */
 public final class DataflowPlan {
@@ -27,9 +28,12 @@ public final class DataflowPlan {
     private final boolean stateless;
     private final boolean indexed;
 
-    private DataflowPlan(Plan plan, Catalog catalog, boolean isWrite) {
+    private DataflowPlan(Plan plan, Catalog catalog, boolean isWrite, @Nullable PlanProfile profile) {
         PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan);
-        Node node = new NodeCompiler(catalog, isWrite).compile(physical.root());
+        if (profile != null) {
+            profile.addPlan(plan, physical);
+        }
+        Node node = new NodeCompiler(catalog, isWrite, profile).compile(physical.root());
         this.root = isWrite && physical.parallelWrite() ? new ParallelJoinNode(node, null, true) : node;
         this.width = plan.types().size();
         this.linear = physical.linear();
@@ -45,22 +49,26 @@ public final class DataflowPlan {
         indexed = inputs.stream().allMatch(DataflowPlan::isIndexed);
     }
 
-    /** As {@link #compileWrite}, for the source of a statement with {@code parts}. */
-    public static DataflowPlan compileParts(Plan plan, List<StatementPlan.Part> parts, Catalog catalog) {
-        return new DataflowPlan(
-                Plans.getInputs(plan).stream()
-                        .map(input -> compileWrite(input, catalog))
-                        .toList(),
-                parts);
+    /** Compiles the source of {@code statement}. Its operators count their work in {@code profile} if that is present. */
+    public static DataflowPlan compileStatement(
+            StatementPlan statement, Catalog catalog, @Nullable PlanProfile profile) {
+        if (statement instanceof StatementPlan.Write write && !write.parts().isEmpty()) {
+            return new DataflowPlan(
+                    Plans.getInputs(write.source()).stream()
+                            .map(input -> new DataflowPlan(input, catalog, true, profile))
+                            .toList(),
+                    write.parts());
+        }
+        return new DataflowPlan(statement.source(), catalog, statement instanceof StatementPlan.Write, profile);
     }
 
     public static DataflowPlan compile(Plan plan, Catalog catalog) {
-        return new DataflowPlan(plan, catalog, false);
+        return new DataflowPlan(plan, catalog, false, null);
     }
 
     /** As {@link #compile}, for the source of a write, whose rows may arrive in any order and are consumed without delay. */
     public static DataflowPlan compileWrite(Plan plan, Catalog catalog) {
-        return new DataflowPlan(plan, catalog, true);
+        return new DataflowPlan(plan, catalog, true, null);
     }
 
     public Dataflow start(Environment environment, Mode mode) {

@@ -24,11 +24,14 @@ final class NodeCompiler {
     /** Only the joins of a write keep an {@link OperandIndex}. In a dataflow that runs indefinitely it would grow to a copy of its table. */
     private final boolean isWrite;
 
+    private final @Nullable PlanProfile profile;
+
     NodeCompiler(Catalog catalog) {
-        this(catalog, false);
+        this(catalog, false, null);
     }
 
-    NodeCompiler(Catalog catalog, boolean isWrite) {
+    NodeCompiler(Catalog catalog, boolean isWrite, @Nullable PlanProfile profile) {
+        this.profile = profile;
         this.catalog = catalog;
         this.isWrite = isWrite;
     }
@@ -44,6 +47,15 @@ final class NodeCompiler {
     }
 
     Node compile(PhysicalPlan plan) {
+        return measureNode(plan, compileOperator(plan));
+    }
+
+    /** Only the plan of an EXPLAIN ANALYZE has a profile, so no other has nodes that count. */
+    private Node measureNode(Object operator, Node node) {
+        return profile == null ? node : profile.measureNode(operator, node);
+    }
+
+    private Node compileOperator(PhysicalPlan plan) {
         return switch (plan) {
             case PhysicalPlan.Project project ->
                 compileStep(project).apply(compileForConsumers(project.input(), project.expressions()));
@@ -129,9 +141,10 @@ final class NodeCompiler {
             case PhysicalPlan.Filter filter -> {
                 List<Expression> expressions = new ArrayList<>(consumers);
                 expressions.add(filter.predicate());
-                yield compileStep(filter).apply(compileForConsumers(filter.input(), expressions));
+                yield measureNode(plan, compileStep(filter).apply(compileForConsumers(filter.input(), expressions)));
             }
-            case PhysicalPlan.Join join -> compileJoin(join, () -> consumers).apply(compile(join.input()));
+            case PhysicalPlan.Join join ->
+                measureNode(plan, compileJoin(join, () -> consumers).apply(compile(join.input())));
             default -> compile(plan);
         };
     }
@@ -161,6 +174,11 @@ final class NodeCompiler {
 
     /** Compiles {@code plan} as a function of the node that stands for its {@link PhysicalPlan.OrderedScan}. */
     private UnaryOperator<Node> compileSteps(PhysicalPlan plan) {
+        UnaryOperator<Node> steps = compileLastStep(plan);
+        return profile == null ? steps : scan -> measureNode(plan, steps.apply(scan));
+    }
+
+    private UnaryOperator<Node> compileLastStep(PhysicalPlan plan) {
         if (plan instanceof PhysicalPlan.OrderedScan scan) {
             return rows -> scan.aggregate() == null ? addFilter(scan.read(), rows) : reduceRows(rows, scan.aggregate());
         }
@@ -274,12 +292,12 @@ final class NodeCompiler {
         return new ReduceNode(additiveRows, layout, layout.keys().size(), true);
     }
 
-    private static Node compileScanAggregate(PhysicalPlan.ScanAggregate aggregate) {
+    private Node compileScanAggregate(PhysicalPlan.ScanAggregate aggregate) {
         AggregateLayout layout = AggregateLayout.of(aggregate.plan());
         Node additiveRows = ScanNode.createForAccumulation(
                 new TableAccess(aggregate.read()),
                 new Accumulation(aggregate.read().filter(), layout.keys(), layout.sums()),
                 layout.countExtremeOnlyKeys());
-        return reduceRows(additiveRows, aggregate.plan());
+        return reduceRows(measureNode(aggregate.read(), additiveRows), aggregate.plan());
     }
 }

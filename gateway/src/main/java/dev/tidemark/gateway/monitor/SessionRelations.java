@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.monitor;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.CommitReport;
@@ -51,11 +50,7 @@ final class SessionRelations {
                 "statement_statistics",
                 "node_id int4, user_name text, queryid int8, query text, calls int8, total_exec_time float8, min_exec_time float8,"
                         + " max_exec_time float8, rows int8, rows_scanned int8, conflicts int8, updates_caught_up int8",
-                request -> Lists.transform(
-                        directory.gatherStatistics(
-                                new SessionDirectory.StatisticsRequest(request.getVisibleUser(), false),
-                                request.getCancellation()),
-                        SessionRelations::formatTotals));
+                this::listTotals);
         relations.defineObject(new SystemObject.View("pg_catalog", "pg_stat_statements", """
                 SELECT r.oid AS userid, (SELECT oid FROM pg_catalog.pg_database) AS dbid, true AS toplevel, queryid, query,
                        sum(calls)::int8 AS calls, sum(total_exec_time) AS total_exec_time, min(min_exec_time) AS min_exec_time,
@@ -64,6 +59,18 @@ final class SessionRelations {
                        sum(updates_caught_up)::int8 AS updates_caught_up
                 FROM tidemark.statement_statistics s LEFT JOIN pg_catalog.pg_roles r ON r.rolname = s.user_name
                 GROUP BY r.oid, s.user_name, queryid, query"""));
+    }
+
+    /** The statements of a dropped user do not pass to a new one of the same name. */
+    private List<Row> listTotals(SystemRelations.Request request) {
+        String userName = request.getVisibleUser();
+        return directory
+                .gatherStatistics(new SessionDirectory.StatisticsRequest(userName, false), request.getCancellation())
+                .stream()
+                .filter(totals -> userName == null
+                        || totals.userId() == request.activity().getLogin().userId())
+                .map(SessionRelations::formatTotals)
+                .toList();
     }
 
     private void defineInterrupt(SystemRelations relations, String name, boolean terminate) {

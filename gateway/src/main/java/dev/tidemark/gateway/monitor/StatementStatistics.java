@@ -3,6 +3,7 @@ package dev.tidemark.gateway.monitor;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ascii;
+import dev.tidemark.gateway.auth.Login;
 import dev.tidemark.gateway.statement.CommitReport;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -17,12 +18,14 @@ public final class StatementStatistics {
 
     private final Cache<Key, Counters> countersByKey = Caffeine.newBuilder()
             .maximumWeight(MAX_SIZE_BYTES)
+            // Without a capacity, the cache records frequencies only once it is half full.
+            .initialCapacity((int) (MAX_SIZE_BYTES / ENTRY_OVERHEAD_BYTES))
             .<Key, Counters>weigher(
                     (key, _) -> ENTRY_OVERHEAD_BYTES + key.text().length())
             .executor(Runnable::run)
             .build();
 
-    private record Key(String userName, String text) {}
+    private record Key(String userName, long userId, String text) {}
 
     private static final class Counters {
         final LongAdder callCount = new LongAdder();
@@ -39,6 +42,7 @@ public final class StatementStatistics {
     public record Totals(
             int nodeId,
             String userName,
+            long userId,
             String text,
             long callCount,
             long totalNanos,
@@ -49,10 +53,10 @@ public final class StatementStatistics {
             long conflictCount,
             long caughtUpUpdateCount) {}
 
-    public void recordCall(
-            String userName, String text, long durationNanos, long rowCount, CommitReport.Statistics work) {
-        Counters counters =
-                countersByKey.get(new Key(userName, Ascii.truncate(text, MAX_TEXT_LENGTH, "...")), _ -> new Counters());
+    public void recordCall(Login login, String text, long durationNanos, long rowCount, CommitReport.Statistics work) {
+        Counters counters = countersByKey.get(
+                new Key(login.userName(), login.userId(), Ascii.truncate(text, MAX_TEXT_LENGTH, "...")),
+                _ -> new Counters());
         counters.totalNanos.add(durationNanos);
         counters.minNanos.accumulate(durationNanos);
         counters.maxNanos.accumulate(durationNanos);
@@ -79,6 +83,7 @@ public final class StatementStatistics {
         return new Totals(
                 nodeId,
                 key.userName(),
+                key.userId(),
                 key.text(),
                 counters.callCount.sum(),
                 counters.totalNanos.sum(),

@@ -19,6 +19,7 @@ import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.pgcatalog.CatalogTable;
 import dev.tidemark.sql.pgcatalog.PgCatalog;
+import dev.tidemark.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +76,11 @@ public final class SystemRelations {
     private SystemRelations() {}
 
     public static SystemRelations create(
-            Coordinator coordinator, SessionDirectory directory, LeaderClient leader, UserDirectory users) {
+            Coordinator coordinator,
+            SessionDirectory directory,
+            LeaderClient leader,
+            UserDirectory users,
+            Transport transport) {
         SystemRelations relations = new SystemRelations();
         new OutcomeRelations(coordinator).defineRelations(relations);
         new SessionRelations(directory).defineRelations(relations);
@@ -88,6 +93,7 @@ public final class SystemRelations {
                     table.definition(),
                     request -> table.reader().apply(users.includeInitialUser(request.readCatalog(coordinator))));
         }
+        new StorageRelations(transport, coordinator).defineRelations(relations);
         PgCatalog.loadDefinitions().forEach(relations::defineObject);
         return relations;
     }

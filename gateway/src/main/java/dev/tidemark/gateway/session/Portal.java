@@ -36,6 +36,7 @@ final class Portal {
     private final int inputBytes;
     private byte[] @Nullable [] untypedTexts = NO_TEXTS;
     private CompiledStatement compiled;
+    private @Nullable ExplainReport explainReport;
     /** They stay fixed once the portal has started, so that only DDL can change its plan. */
     private Map<Probe, Long> probeResults = Map.of();
 
@@ -129,7 +130,14 @@ final class Portal {
             // A new foreign key has changed the tables of TRUNCATE ... CASCADE.
             throw new PlanChangedException().toError().toException();
         }
-        return parts.get(partIndex);
+        return explainReport == null
+                ? parts.get(partIndex)
+                : explainReport.instrumentPlan(parts.get(partIndex), catalog);
+    }
+
+    /** Makes the plans of {@link #getExecutable} count their work in {@code report}. */
+    void setExplainReport(ExplainReport report) {
+        explainReport = report;
     }
 
     /** Plans the statement again if {@code catalog} has another version, and returns the plan. */

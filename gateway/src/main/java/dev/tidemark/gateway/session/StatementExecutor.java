@@ -469,9 +469,10 @@ final class StatementExecutor {
             results.sendRows(portal, ExplainReport.formatPlan(explain), maxRowCount, zone);
             return;
         }
-        long startNanos = System.nanoTime();
-        ResultReceiver reporter = (result, commit) -> results.sendRows(
-                portal, ExplainReport.formatRun(explain, result, commit, startNanos), maxRowCount, zone);
+        ExplainReport report = new ExplainReport(explain);
+        portal.setExplainReport(report);
+        ResultReceiver reporter =
+                (result, commit) -> results.sendRows(portal, report.formatRun(result, commit), maxRowCount, zone);
         if (explain.action() instanceof Action.Query query) {
             submitQuery(portal, query.asOf(), context, position, reporter);
         } else {

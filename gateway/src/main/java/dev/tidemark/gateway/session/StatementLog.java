@@ -29,7 +29,7 @@ final class StatementLog {
         long durationNanos = System.nanoTime() - portal.getStartNanos();
         CommitReport.Statistics work = activity.takeWork();
         PreparedStatement statement = portal.getStatement();
-        statistics.recordCall(activity.getUserName(), statement.getNormalizedText(), durationNanos, rowCount, work);
+        statistics.recordCall(activity.getLogin(), statement.getNormalizedText(), durationNanos, rowCount, work);
         long thresholdMillis = settings.getValues().slowStatementMillis();
         if (thresholdMillis >= 0 && durationNanos >= TimeUnit.MILLISECONDS.toNanos(thresholdMillis)) {
             LOG.info(

@@ -59,7 +59,7 @@ final class SimulatedConnection {
         this.store = store;
         hasStatementTimeout = settings.containsKey("statement_timeout");
         MeterRegistry meters = new CompositeMeterRegistry();
-        SystemRelations relations = SystemRelations.create(coordinator, null, null, USERS);
+        SystemRelations relations = SystemRelations.create(coordinator, null, null, USERS, null);
         GatewayServices services = new GatewayServices(
                 coordinator,
                 planCaches.apply(relations),

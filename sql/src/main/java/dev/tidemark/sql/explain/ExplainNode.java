@@ -7,9 +7,14 @@ import dev.tidemark.sql.logical.Relations;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** One operator of EXPLAIN: its first line, its further lines, its inputs and the names of its output columns. */
-record ExplainNode(String title, List<String> details, List<ExplainNode> inputs, List<String> columnNames) {
+/** One operator of EXPLAIN: its first line, its further lines, its inputs and the names of its output columns. {@code work} is empty without ANALYZE. */
+record ExplainNode(
+        String title, List<String> details, List<ExplainNode> inputs, List<String> columnNames, String work) {
     private static final int MAX_EXPRESSION_LENGTH = 500;
+
+    ExplainNode(String title, List<String> details, List<ExplainNode> inputs, List<String> columnNames) {
+        this(title, details, inputs, columnNames, "");
+    }
 
     /** Returns an operator that has the columns of its {@code input}. */
     static ExplainNode of(String title, ExplainNode input) {
@@ -17,11 +22,19 @@ record ExplainNode(String title, List<String> details, List<ExplainNode> inputs,
     }
 
     ExplainNode withDetail(String detail) {
-        return new ExplainNode(title, Relations.concat(details, List.of(detail)), inputs, columnNames);
+        return new ExplainNode(title, Relations.concat(details, List.of(detail)), inputs, columnNames, work);
+    }
+
+    ExplainNode withColumnNames(List<String> names) {
+        return new ExplainNode(title, details, inputs, names, work);
+    }
+
+    ExplainNode withWork(String newWork) {
+        return new ExplainNode(title, details, inputs, columnNames, newWork);
     }
 
     void addLines(String titlePrefix, String indentation, List<String> lines) {
-        lines.add(titlePrefix + title);
+        lines.add(titlePrefix + title + (work.isEmpty() ? "" : "  " + work));
         details.forEach(detail -> lines.add(indentation + "  " + detail));
         inputs.forEach(input -> input.addLines(indentation + "  -> ", indentation + "     ", lines));
     }

@@ -30,23 +30,41 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a physical plan as the indented tree of EXPLAIN. A computed column is named {@code #n} where it is defined. */
 public final class PlanPrinter {
     private static final String FIRST_ROWS = "Replicas: first rows only";
 
     private final Catalog catalog;
+    private final @Nullable Measurements measurements;
 
     /** The columns of the left input of the join whose right input is being described. */
     private List<String> leftColumnNames = List.of();
 
     private int computedColumnCount;
 
-    private PlanPrinter(Catalog catalog) {
+    /** What a run of a statement has recorded. */
+    public interface Measurements {
+        /** Returns the operators that ran for {@code plan}, which is the source of the statement or of one of its parts. */
+        PhysicalPlanner.Result getPhysicalPlan(Plan plan);
+
+        /** Describes the work of a {@link PhysicalPlan} or of the {@link TableRead} of an aggregate, or returns null if it is part of another's. */
+        @Nullable
+        String formatWork(Object operator);
+    }
+
+    private PlanPrinter(Catalog catalog, @Nullable Measurements measurements) {
         this.catalog = catalog;
+        this.measurements = measurements;
     }
 
     public static List<String> formatPlan(StatementPlan plan, Catalog storedCatalog) {
+        return formatPlan(plan, storedCatalog, null);
+    }
+
+    public static List<String> formatPlan(
+            StatementPlan plan, Catalog storedCatalog, @Nullable Measurements measurements) {
         Catalog catalog = ReturnedTables.extendCatalog(storedCatalog, plan);
         if (plan instanceof StatementPlan.Write write && !write.parts().isEmpty()) {
             List<Integer> tableIds = Relations.concat(
@@ -55,11 +73,13 @@ public final class PlanPrinter {
                             Plans.getInputs(plan.source()).stream(),
                             tableIds.stream(),
                             (input, tableId) -> new StatementPlan.Write(input, tableId, List.of()))
-                    .flatMap(part -> formatPlan(part, catalog).stream())
+                    .flatMap(part -> formatPlan(part, catalog, measurements).stream())
                     .toList();
         }
-        PlanPrinter printer = new PlanPrinter(catalog);
-        PhysicalPlanner.Result physical = new PhysicalPlanner(catalog).planStatement(plan.source());
+        PlanPrinter printer = new PlanPrinter(catalog, measurements);
+        PhysicalPlanner.Result physical = measurements == null
+                ? new PhysicalPlanner(catalog).planStatement(plan.source())
+                : measurements.getPhysicalPlan(plan.source());
         PhysicalPlan source = physical.root();
         ExplainNode root = switch (plan) {
             case StatementPlan.Write write ->
@@ -101,10 +121,21 @@ public final class PlanPrinter {
                 details.add(label + formatExpression(input.columnNames(), row));
             }
         });
-        return new ExplainNode(title, details, List.of(input), List.of());
+        return addWork(source, new ExplainNode(title, details, List.of(input), List.of()));
     }
 
     private ExplainNode describePlan(PhysicalPlan plan) {
+        return addWork(plan, describeOperator(plan));
+    }
+
+    /** Several operators can share a line, which then shows the work of the outermost. */
+    private ExplainNode addWork(Object operator, ExplainNode node) {
+        return measurements != null && measurements.formatWork(operator) instanceof String work
+                ? node.withWork(work)
+                : node;
+    }
+
+    private ExplainNode describeOperator(PhysicalPlan plan) {
         return switch (plan) {
             case PhysicalPlan.Values(Plan.Values values) ->
                 describeSource(
@@ -184,8 +215,10 @@ public final class PlanPrinter {
             case PhysicalPlan.ScanAggregate aggregate ->
                 describeAggregate(
                         aggregate.plan(),
-                        ScanPrinter.describeRead(aggregate.read(), List.of())
-                                .withDetail("Replicas: partial aggregates"));
+                        addWork(
+                                aggregate.read(),
+                                ScanPrinter.describeRead(aggregate.read(), List.of())
+                                        .withDetail("Replicas: partial aggregates")));
             case PhysicalPlan.ResumableGroups groups -> describePlan(groups.stateful());
         };
     }
@@ -233,7 +266,7 @@ public final class PlanPrinter {
                 .map(expression -> nameExpression(expression, input, definitions))
                 .toList();
         return definitions.isEmpty()
-                ? new ExplainNode(input.title(), input.details(), input.inputs(), names)
+                ? input.withColumnNames(names)
                 : new ExplainNode("Compute: " + String.join(", ", definitions), List.of(), List.of(input), names);
     }
 

@@ -5,7 +5,9 @@ import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.value.FeedPositions;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The conditional functions, and those that describe the server. */
 final class SystemFunctions {
     static final String NULL_IF = "$nullif(any,any)";
+
+    private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
 
     private SystemFunctions() {}
 
@@ -40,6 +44,8 @@ final class SystemFunctions {
                 (Boolean includesImplicit) ->
                         includesImplicit ? Row.of(ObjectIds.SEARCH_PATH.toArray()) : Row.of("public"));
         registry.defineConstant("pg_is_in_recovery():bool", false);
+        registry.define("pg_size_pretty(int8):text", (Long byteCount) -> formatSize(BigDecimal.valueOf(byteCount)));
+        registry.define("pg_size_pretty(numeric):text", SystemFunctions::formatSize);
         registry.define(
                 "- pg_wal_lsn_diff(pg_lsn,pg_lsn):numeric",
                 (Long left, Long right) -> BigDecimal.valueOf(left - right));
@@ -68,5 +74,16 @@ final class SystemFunctions {
         return IntStream.range(0, arguments.getCount())
                 .filter(index -> arguments.getNullable(index) == null)
                 .count();
+    }
+
+    /** Uses the smallest unit in which the rounded size is below 10,240. */
+    private static String formatSize(BigDecimal byteCount) {
+        BigDecimal limit = BigDecimal.valueOf(10 << 10);
+        BigDecimal size = byteCount;
+        int unitIndex = 0;
+        while (size.abs().compareTo(limit) >= 0 && unitIndex < SIZE_UNITS.size() - 1) {
+            size = byteCount.divide(BigDecimal.valueOf(1L << (10 * ++unitIndex)), 0, RoundingMode.HALF_UP);
+        }
+        return size.toPlainString() + " " + SIZE_UNITS.get(unitIndex);
     }
 }

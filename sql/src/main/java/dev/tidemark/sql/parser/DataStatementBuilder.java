@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and classifies one statement that reads or writes rows. */
 final class DataStatementBuilder {
-    private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
-            Set.of("verbose", "costs", "timing", "summary", "buffers");
+    private static final Set<String> IGNORED_EXPLAIN_OPTIONS = Set.of("verbose", "costs", "summary", "buffers");
 
     private final QueryBuilder queries = new QueryBuilder();
     private final ExpressionBuilder expressions = queries.getExpressions();
@@ -227,10 +226,11 @@ final class DataStatementBuilder {
     private DataStatement buildExplain(ExplainContext context) {
         Map<String, List<String>> options = Options.buildOptions(context.option());
         boolean analyze = Options.removeBoolean(options, "analyze", context.analyze != null);
+        boolean timing = Options.removeBoolean(options, "timing", true);
         options.keySet().removeAll(IGNORED_EXPLAIN_OPTIONS);
         options.remove("format", List.of("text"));
         Options.checkEmpty(options, "EXPLAIN");
-        return new DataStatement.Explain(buildPlannable(context.plannable()), analyze);
+        return new DataStatement.Explain(buildPlannable(context.plannable()), analyze, timing);
     }
 
     private DataStatement buildCopy(CopyContext context) {

@@ -52,7 +52,7 @@ public sealed interface Action {
     record CopyOut(StatementPlan.Query plan, List<ResultColumn> columns, CopyOptions options) implements Action {}
 
     /** EXPLAIN of a {@link Query} or {@link Write}. The result is {@code lines}, followed by the statistics of a run if {@code analyze}. */
-    record Explain(Action action, List<String> lines, boolean analyze) implements Action {}
+    record Explain(Action action, List<String> lines, boolean analyze, boolean timing) implements Action {}
 
     /**
      * SUBSCRIBE. The result columns are {@code timestamp bigint}, {@code progress boolean} and {@code diff bigint}, followed by those of {@code plan}.

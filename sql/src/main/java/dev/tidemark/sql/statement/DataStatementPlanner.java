@@ -150,7 +150,8 @@ final class DataStatementPlanner {
                         PlanPrinter.formatPlan(
                                 action instanceof Action.Write write ? write.plan() : ((Action.Query) action).plan(),
                                 context.getCatalog()),
-                        explain.analyze());
+                        explain.analyze(),
+                        explain.timing());
             }
             case DataStatement.Subscribe subscribe -> {
                 context.getPlanning().enableTieBreakingByKey();

@@ -68,7 +68,7 @@ public sealed interface DataStatement extends StatementNode {
     record CopyOut(QueryNode query, @Nullable QualifiedName wholeTable, Map<String, List<String>> options)
             implements DataStatement {}
 
-    record Explain(DataStatement statement, boolean analyze) implements DataStatement {}
+    record Explain(DataStatement statement, boolean analyze, boolean timing) implements DataStatement {}
 
     record Subscribe(
             QueryNode query,

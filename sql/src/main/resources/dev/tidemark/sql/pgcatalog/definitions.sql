@@ -34,10 +34,8 @@ CREATE FUNCTION pg_catalog.obj_description(oid, name) RETURN
 CREATE FUNCTION pg_catalog.col_description(oid, int4) RETURN
     (SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = $2 AND classoid = 1259);
 
--- Comments on databases and roles, sizes, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
+-- Comments on databases and roles, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
 CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURN NULL::text;
-CREATE FUNCTION pg_catalog.pg_table_size(oid) RETURN NULL::int8;
-CREATE FUNCTION pg_catalog.pg_size_pretty(int8) RETURN $1 || ' bytes';
 CREATE FUNCTION pg_catalog.pg_partition_ancestors(regclass) RETURN unnest(NULL::regclass[]);
 CREATE FUNCTION pg_catalog.pg_get_ruledef(oid, bool) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
@@ -219,3 +217,29 @@ CREATE VIEW information_schema.routines AS
         NULL::int4 AS character_maximum_length, NULL::int4 AS numeric_precision, NULL::int4 AS numeric_scale,
         NULL::name AS type_udt_schema, NULL::name AS type_udt_name, NULL::text AS routine_definition
     WHERE false;
+
+-- The size of a relation that does not exist is NULL.
+CREATE FUNCTION pg_catalog.pg_relation_size(regclass) RETURN
+    (SELECT coalesce((SELECT sum(bytes)::int8 FROM pg_catalog.pg_storage s WHERE s.objid = c.oid), 0) FROM pg_catalog.pg_class c WHERE c.oid = $1::oid);
+CREATE FUNCTION pg_catalog.pg_relation_size(text) RETURN pg_catalog.pg_relation_size($1::regclass);
+CREATE FUNCTION pg_catalog.pg_table_size(regclass) RETURN
+    (SELECT coalesce((SELECT sum(bytes + history_bytes)::int8 FROM pg_catalog.pg_storage s WHERE s.objid = c.oid), 0) FROM pg_catalog.pg_class c WHERE c.oid = $1::oid);
+CREATE FUNCTION pg_catalog.pg_table_size(text) RETURN pg_catalog.pg_table_size($1::regclass);
+CREATE FUNCTION pg_catalog.pg_indexes_size(regclass) RETURN
+    (SELECT coalesce((SELECT sum(bytes + history_bytes)::int8 FROM pg_catalog.pg_storage s WHERE s.relid = c.oid AND s.objid <> s.relid), 0) FROM pg_catalog.pg_class c WHERE c.oid = $1::oid);
+CREATE FUNCTION pg_catalog.pg_indexes_size(text) RETURN pg_catalog.pg_indexes_size($1::regclass);
+CREATE FUNCTION pg_catalog.pg_total_relation_size(regclass) RETURN pg_catalog.pg_table_size($1) + pg_catalog.pg_indexes_size($1);
+CREATE FUNCTION pg_catalog.pg_total_relation_size(text) RETURN pg_catalog.pg_total_relation_size($1::regclass);
+
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+    SELECT s.relid, 'public'::name AS schemaname, c.relname,
+        sum(scans) FILTER (WHERE objid = relid)::int8 AS seq_scan, sum(rows_read) FILTER (WHERE objid = relid)::int8 AS seq_tup_read,
+        sum(scans) FILTER (WHERE objid <> relid)::int8 AS idx_scan, sum(rows_read) FILTER (WHERE objid <> relid)::int8 AS idx_tup_fetch
+    FROM pg_catalog.pg_storage s JOIN pg_catalog.pg_class c ON c.oid = s.relid
+    WHERE c.relkind = 'r' GROUP BY s.relid, c.relname;
+
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+    SELECT s.relid, s.objid AS indexrelid, 'public'::name AS schemaname, t.relname, i.relname AS indexrelname,
+        scans AS idx_scan, rows_read AS idx_tup_read
+    FROM pg_catalog.pg_storage s JOIN pg_catalog.pg_class t ON t.oid = s.relid JOIN pg_catalog.pg_class i ON i.oid = s.objid
+    WHERE s.objid <> s.relid;

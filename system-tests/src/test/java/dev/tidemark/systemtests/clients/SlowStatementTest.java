@@ -28,6 +28,8 @@ class SlowStatementTest extends ThreeNodeFixture {
         }) {
             assertThat(administrator.runQuery(statement)).doesNotContain("E(");
         }
+        // A write may start before commits that its gateway has not seen, but not before DDL that a query has shown it.
+        assertThat(other.queryRow("SELECT 'found' FROM trucks WHERE id = 1")).isEqualTo("found");
     }
 
     @AfterEach
@@ -79,6 +81,20 @@ class SlowStatementTest extends ThreeNodeFixture {
 
         assertThat(other.runQuery("COMMIT")).doesNotContain("E(");
         assertThat(readTotals("conflicts", "COMMIT")).isEqualTo("1");
+    }
+
+    @Test
+    void newUserDoesNotSeeStatementsOfDroppedNamesake() {
+        String query = "SELECT count(*) FROM pg_stat_statements WHERE query LIKE '%AS earlier%'";
+        try (WireClient driver = WireClient.connect(cluster.getSqlPort(1), "user", "driver")) {
+            driver.runQuery("SELECT id AS earlier FROM trucks");
+            assertThat(driver.queryRow(query)).isEqualTo("1");
+        }
+        administrator.runQuery("DROP USER driver");
+        administrator.runQuery("CREATE USER driver");
+        try (WireClient driver = WireClient.connect(cluster.getSqlPort(1), "user", "driver")) {
+            assertThat(driver.queryRow(query)).isEqualTo("0");
+        }
     }
 
     @Test

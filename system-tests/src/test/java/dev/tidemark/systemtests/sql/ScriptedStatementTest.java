@@ -38,6 +38,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "generated-columns.sql, false",
         "computed-indexes.sql, false",
         "computed-indexes.sql, true",
+        "sizes.sql, false",
         "privileges.sql, false",
         "sequences.sql, false",
         "sequences.sql, true",

@@ -128,6 +128,10 @@ public final class PartitionReplica implements AutoCloseable {
         return checkpointer.getMemtableBytes();
     }
 
+    public Collection<StoredTable> listTables() {
+        return tables.listTables();
+    }
+
     public Collection<Keyspace> getKeyspaces() {
         return tables.getKeyspaces().values();
     }

@@ -19,6 +19,7 @@ import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.KeyspaceProvider;
 import dev.tidemark.worker.table.StoredTable;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,6 +94,10 @@ final class TableSet {
         return Stream.concat(state.keyspaces().values().stream(), droppedTables.collectKeyspaces().values().stream())
                 .mapToLong(Keyspace::getMemtableBytes)
                 .sum();
+    }
+
+    Collection<StoredTable> listTables() {
+        return state.tables().values();
     }
 
     void measureSpace(SpaceMeter meter) {

@@ -88,13 +88,21 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
                 && lookUp.keyColumnCount() == table.getDefinition().primaryKey().size()) {
             byte[] encoded =
                     table.getKeyspace().openSnapshot(timestamp).get(lookUp.key().getArray());
+            table.getKeyspace().getReadCounter(false).addReads(1, encoded == null ? 0 : 1);
             return encoded == null || addRow(table, encoded);
         }
         DeltaTarget source = ReadPathSelector.findSource(table, lookUp.keyspaceId());
-        return source != null
-                && source.getKeyspace().getCoverage().contains(timestamp)
-                && !(source instanceof LocalAggregate aggregate && aggregate.hasOversizedRows(timestamp))
-                && scanRange(table, source);
+        int previousRowCount = scannedRowCount;
+        if (source == null
+                || !source.getKeyspace().getCoverage().contains(timestamp)
+                || (source instanceof LocalAggregate aggregate && aggregate.hasOversizedRows(timestamp))
+                || !scanRange(table, source)) {
+            return false;
+        }
+        source.getKeyspace()
+                .getReadCounter(false)
+                .addReads(replica.getPartition() == 0 ? 1 : 0, scannedRowCount - previousRowCount);
+        return true;
     }
 
     private boolean scanRange(StoredTable table, DeltaTarget source) {

@@ -68,6 +68,10 @@ final class Page {
         return request;
     }
 
+    long getScannedRowCount() {
+        return scannedRowCount;
+    }
+
     boolean mayHaveCostlyRows() {
         return mayHaveCostlyRows;
     }

@@ -179,6 +179,18 @@ final class ReadExecution {
             new CopyEndReader(end, page).addRows(table);
             return null;
         }
+        long previousRowCount = page.getScannedRowCount();
+        PageToken next = readRows(table, path, token);
+        boolean isFullScan = path.order() == null && path.ranges().equals(List.of(KeyRange.ALL));
+        long readCount = path.isPointLookUp() ? path.ranges().size() : replica.getPartition() == 0 ? 1 : 0;
+        path.source()
+                .getKeyspace()
+                .getReadCounter(isFullScan)
+                .addReads(token == null ? readCount : 0, page.getScannedRowCount() - previousRowCount);
+        return next;
+    }
+
+    private @Nullable PageToken readRows(StoredTable table, ReadPath path, @Nullable PageToken token) {
         if (IndexCountReader.tryCreate(table, path, page) instanceof IndexCountReader counter) {
             return counter.read(token);
         }

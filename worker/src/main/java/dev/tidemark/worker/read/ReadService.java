@@ -7,6 +7,7 @@ import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
+import dev.tidemark.commit.protocol.StorageProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.FailStop;
@@ -213,6 +214,11 @@ public final class ReadService implements AutoCloseable {
         readCounter.increment(readCount);
         scannedRowCounter.increment(scannedRowCount);
         response.complete(new LookUpResults(waiters.getFrontier(), results));
+    }
+
+    /** Handles {@link StorageProtocol#GET_REPORT} without blocking. */
+    public CompletableFuture<StorageProtocol.Report> reportStorage() {
+        return CompletableFuture.supplyAsync(() -> StorageReporter.createReport(replicas), lookUpPool);
     }
 
     /** Handles {@link WorkerProtocol#VALIDATE_STAGE} without blocking. */

@@ -27,6 +27,8 @@ public final class Keyspace {
     private final KeyspaceOptions options;
     private final Set<Layer> mergingLayers = new HashSet<>();
     private final ScanCostTracker scanCosts = new ScanCostTracker();
+    private final ReadCounter fullScans = new ReadCounter();
+    private final ReadCounter keyReads = new ReadCounter();
     private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
@@ -76,6 +78,10 @@ public final class Keyspace {
     /** Returns all layers, newest first. */
     public List<Layer> getLayers() {
         return layers;
+    }
+
+    public ReadCounter getReadCounter(boolean isFullScan) {
+        return isFullScan ? fullScans : keyReads;
     }
 
     public Coverage getCoverage() {
