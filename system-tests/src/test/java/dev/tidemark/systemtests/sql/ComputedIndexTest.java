@@ -209,6 +209,25 @@ class ComputedIndexTest extends ThreeNodeFixture {
     }
 
     @Test
+    void rowsWithCostlyKeysHaveEntries() throws SQLException {
+        String insertion =
+                "INSERT INTO lists SELECT n, '[' || repeat('\"a\",', 10000 * n) || '1]' FROM generate_series(%d, %d) n";
+        try (DatabasePair pair = new DatabasePair(cluster, false)) {
+            Connection connection = pair.getTidemark();
+            executeAll(
+                    connection,
+                    "CREATE TABLE lists (id int PRIMARY KEY, body text)",
+                    insertion.formatted(1, 2),
+                    "CREATE INDEX ON lists ((body::jsonb ->> 0))",
+                    insertion.formatted(3, 5),
+                    "DELETE FROM lists WHERE id = 2");
+            ClusterWork.waitUntilReplicasAreCurrent(cluster, connection);
+            assertThat(readLong(connection, "SELECT sum(id) FROM lists WHERE body::jsonb ->> 0 = 'a'"))
+                    .isEqualTo(13);
+        }
+    }
+
+    @Test
     void indexThatIsCreatedUnderWritesHasEveryKey() throws Exception {
         try (DatabasePair pair = new DatabasePair(cluster, false);
                 Connection writer = cluster.connect(1);

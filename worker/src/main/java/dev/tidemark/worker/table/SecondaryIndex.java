@@ -6,6 +6,7 @@ import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -21,7 +22,6 @@ import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,14 +90,16 @@ public record SecondaryIndex(
     @Override
     public long tryApplyChanges(List<RowChange> changes, long timestamp, DerivationBudget budget) {
         List<Entry> entries = new ArrayList<>();
-        long[] byteCounts = {BUDGET_EXCEEDED};
+        long byteCount;
         try {
-            runBounded(budget, () -> (byteCounts[0] = collectEntries(changes, budget, entries)) != BUDGET_EXCEEDED);
+            byteCount = computedKeys == null
+                    ? collectEntries(changes, budget, entries)
+                    : collectComputedEntries(changes, budget, entries);
         } catch (RuntimeException | StackOverflowError _) {
             // The catch-up reports the failure if it recurs.
             return BUDGET_EXCEEDED;
         }
-        long byteCount = byteCounts[0];
+
         if (byteCount != BUDGET_EXCEEDED) {
             for (Entry entry : entries) {
                 keyspace.put(
@@ -107,6 +109,14 @@ public record SecondaryIndex(
             }
         }
         return byteCount;
+    }
+
+    /** An expression can take far longer than the size of its row suggests. */
+    private long collectComputedEntries(List<RowChange> changes, DerivationBudget budget, List<Entry> entries) {
+        long[] byteCount = {BUDGET_EXCEEDED};
+        return budget.tryEvaluate(() -> (byteCount[0] = collectEntries(changes, budget, entries)) != BUDGET_EXCEEDED)
+                ? byteCount[0]
+                : BUDGET_EXCEEDED;
     }
 
     /** Adds the entries of {@code changes} to {@code entries}, and returns their size or {@link #BUDGET_EXCEEDED}. */
@@ -144,22 +154,20 @@ public record SecondaryIndex(
 
     @Override
     public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
-        return runBounded(budget, () -> writeDeltas(updates, deltas, budget));
-    }
-
-    /** Only the expressions of a computed index can take longer than the size of the rows suggests. */
-    private boolean runBounded(DerivationBudget budget, Supplier<Boolean> derivation) {
-        return computedKeys == null ? derivation.get() : budget.tryEvaluate(derivation);
-    }
-
-    private boolean writeDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         int[] columns = Ints.toArray(definition.columns());
         ByteWriter value = new ByteWriter(16);
         while (updates.next()) {
             if (selector != null && !selector.matchesFilter(updates.copyFullRow())) {
                 continue;
             }
-            Row keyValues = computedKeys == null ? null : computedKeys.evaluateKeys(updates.copyFullRow());
+            Row keyValues;
+            try {
+                keyValues = computedKeys == null ? null : computedKeys.evaluateKeys(updates.copyFullRow());
+            } catch (SqlException e) {
+                // The row has no entry for lack of memory, so a later call must continue with it.
+                updates.repeatUpdate();
+                throw e;
+            }
             DeltaBuffer buffer = deltas.reserveEntry();
             ByteWriter key = buffer.startKey();
             if (keyValues == null) {
