@@ -145,6 +145,9 @@ final class RemoteCursor implements LogFeed.Cursor {
                 return;
             }
             boolean isHedging = !openAttempts.containsKey(source) || nowNanos - waitStartNanos > hedgeDelayNanos;
+            if (!isHedging) {
+                attempts.add(prepareAttempt(selector.claimComparison(nowNanos)));
+            }
             for (NodeAddress candidate : candidates) {
                 Attempt open = openAttempts.get(candidate);
                 if (open == null) {
@@ -213,6 +216,9 @@ final class RemoteCursor implements LogFeed.Cursor {
             if (response == null) {
                 selector.avoidReplica(replica, nowNanos);
                 return null;
+            }
+            if (!response.entries().isEmpty()) {
+                selector.recordDelivery(replica, response.entries().getLast().lastTimestamp(), nowNanos);
             }
             boolean isProbe = selector.isProbeDue(replica, attempt.startNanos());
             if (isProbe) {

@@ -22,6 +22,39 @@ class SourceSelectorTest {
     }
 
     @Test
+    void prefersTheFollowerWhoseLastLagIsOlder() {
+        SourceSelector selector = new SourceSelector(WORKER, 0, FIRST::equals);
+        selector.recordDelivery(SECOND, 2 * SourceSelector.MAX_LAG_MICROS, 0);
+        selector.recordDelivery(FIRST, SourceSelector.MAX_LAG_MICROS, 1);
+        assertThat(selectSource(selector)).isEqualTo(FIRST);
+
+        selector.recordDelivery(FIRST, SourceSelector.MAX_LAG_MICROS - 1, 2);
+        assertThat(selectSource(selector)).isEqualTo(SECOND);
+        selector.recordDelivery(SECOND, 1, 3);
+        assertThat(selectSource(selector)).isEqualTo(FIRST);
+        selector.recordDelivery(FIRST, 1, 4);
+        assertThat(selectSource(selector)).isEqualTo(SECOND);
+
+        selector.recordDelivery(SECOND, 3 * SourceSelector.MAX_LAG_MICROS, 5 + SourceSelector.PROBE_INTERVAL_NANOS);
+        assertThat(selectSource(selector)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void comparesOnlyAFollowerOnAnotherHostWithTheOtherFollower() {
+        SourceSelector remote = new SourceSelector(WORKER, 0, FIRST::equals);
+        selectSource(remote);
+        assertThat(remote.claimComparison(0)).isEqualTo(SECOND);
+        assertThat(remote.claimComparison(1)).isNull();
+        assertThat(remote.claimComparison(SourceSelector.COMPARISON_INTERVAL_NANOS)).isEqualTo(SECOND);
+
+        for (NodeAddress replica : REPLICAS) {
+            SourceSelector local = new SourceSelector(new NodeAddress(replica.host(), 2), 0, _ -> false);
+            selectSource(local);
+            assertThat(local.claimComparison(0)).isNull();
+        }
+    }
+
+    @Test
     void prefersAReplicaOnTheSameHost() {
         for (NodeAddress replica : REPLICAS) {
             assertThat(selectSource(new SourceSelector(new NodeAddress(replica.host(), 2), 0, _ -> true)))
