@@ -1,6 +1,7 @@
 package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.control.PartitionStatus;
+import dev.tidemark.transport.loop.CarrierLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that arrived before their timestamp was applied. The apply thread releases them; nothing polls. */
+/**
+ * The requests that arrived before their timestamp was applied. The apply thread releases them; nothing polls. Each continues on
+ * the event loop on which it arrived: on the apply thread they would delay the next entries, so that still more requests wait.
+ */
 public final class FrontierWaiters {
     private static final int MAX_WAITER_COUNT = 65_536;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -25,7 +29,7 @@ public final class FrontierWaiters {
         return frontier;
     }
 
-    /** Sets the frontier, and runs the actions that it releases on the calling thread. */
+    /** Sets the frontier, and releases actions. Those that came from no event loop run on the calling thread. */
     public void setFrontier(long timestamp) {
         frontier = timestamp;
         releaseWaiters();
@@ -47,12 +51,16 @@ public final class FrontierWaiters {
         if (frontier >= timestamp) {
             action.run();
         } else if (timestamp - frontier <= PartitionStatus.MAX_LAG_MICROS
-                && tryAdd(new Waiter(timestamp, System.nanoTime() + TIMEOUT_NANOS, action, refusal))) {
+                && tryAdd(new Waiter(timestamp, System.nanoTime() + TIMEOUT_NANOS, bindToCurrentLoop(action), refusal))) {
             // The frontier may have advanced before the apply thread could see the new waiter.
             releaseWaiters();
         } else {
             refusal.accept(describeLag(timestamp));
         }
+    }
+
+    private static Runnable bindToCurrentLoop(Runnable action) {
+        return CarrierLoop.findCurrent() instanceof CarrierLoop loop ? () -> loop.runAfterTurn(action) : action;
     }
 
     private void releaseWaiters() {

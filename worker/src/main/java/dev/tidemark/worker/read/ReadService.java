@@ -172,7 +172,7 @@ public final class ReadService implements AutoCloseable {
         return response;
     }
 
-    /** Continues after {@code results}, and moves to a pool after {@code maxVisitCount} entries. It may run on the apply thread. */
+    /** Continues after {@code results}, and moves to a pool after {@code maxVisitCount} entries. */
     private void answerLookUps(
             LookUpBatch batch,
             List<LookUpResult> results,
