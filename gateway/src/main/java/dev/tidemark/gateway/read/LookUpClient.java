@@ -1,5 +1,10 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.commit.protocol.LookUpProtocol;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
+import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.commit.protocol.LookUpTarget;
@@ -17,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Usually those of one turn of an event loop share a call. With many groups of workers on other hosts, the packets would
  * grow with the square of the cluster's size. All loops then share one {@link LookUpOutbox}, which is paced by the round trip.
+ * Such a cluster nearly always has some slow worker, so a {@link LagDetector} then follows the calls.
  */
 public final class LookUpClient {
     private static final int MIN_PACED_GROUP_COUNT = 4;
@@ -43,6 +50,8 @@ public final class LookUpClient {
 
     private final Transport transport;
     private final Platform platform;
+    private final ReplicaChooser chooser;
+    private final LagDetector lagDetector = new LagDetector();
     private final Map<CarrierLoop, LookUpOutbox> loopOutboxes = new ConcurrentHashMap<>();
     private final LookUpOutbox pacedOutbox;
 
@@ -83,7 +92,8 @@ public final class LookUpClient {
         }
     }
 
-    LookUpClient(Transport transport, Platform platform) {
+    LookUpClient(Transport transport, Platform platform, ReplicaChooser chooser) {
+        this.chooser = chooser;
         this.transport = transport;
         this.platform = platform;
         pacedOutbox = new LookUpOutbox(this, this::getSendIntervalNanos);
@@ -126,13 +136,46 @@ public final class LookUpClient {
         remainingSkipCounts[getSlot(target)] = SKIPPED_READ_COUNT;
     }
 
-    void recordRoundTrip(long nanos) {
-        long estimate = roundTripNanos;
-        roundTripNanos = Math.min(nanos, estimate + estimate / ROUND_TRIP_INCREASE_DIVISOR + 1);
+    /** Sends one call. {@code listener} gets its response, or null if it has failed, and the time of that. */
+    void callWorker(Destination worker, List<LookUp> lookUps, ObjLongConsumer<@Nullable LookUpResults> listener) {
+        long startNanos = worker.isOnOtherHost ? platform.getNanos() : 0;
+        boolean detectsLag = worker.isOnOtherHost && routes.isPaced();
+        if (detectsLag) {
+            lagDetector.recordCall(worker.nodeId, startNanos);
+        }
+        transport
+                .call(worker.address, LookUpProtocol.LOOK_UP, new LookUpBatch(lookUps), WorkerProtocol.READ_TIMEOUT_MILLIS)
+                .whenComplete((response, _) -> {
+                    long endNanos = platform.getNanos();
+                    if (response != null) {
+                        worker.frontier = response.frontier();
+                        if (worker.isOnOtherHost) {
+                            recordRoundTrip(endNanos - startNanos);
+                        }
+                        if (detectsLag) {
+                            lagDetector.recordResponse(worker.nodeId, response.frontier(), endNanos);
+                        }
+                    }
+                    listener.accept(response, endNanos);
+                });
     }
 
-    Transport getTransport() {
-        return transport;
+    /** The paced outbox calls this after each send. */
+    void updateLaggingWorkers() {
+        Routes current = routes;
+        List<Integer> probedNodeIds = new ArrayList<>();
+        chooser.setLaggingWorkers(lagDetector.findLaggingWorkers(
+                Lists.transform(current.groups(), PartitionGroup::replicas), platform.getNanos(), probedNodeIds::add));
+        for (int nodeId : probedNodeIds) {
+            if (current.workers().get(nodeId) instanceof Destination worker && worker.isOnOtherHost) {
+                callWorker(worker, List.of(), (_, _) -> {});
+            }
+        }
+    }
+
+    private void recordRoundTrip(long nanos) {
+        long estimate = roundTripNanos;
+        roundTripNanos = Math.min(nanos, estimate + estimate / ROUND_TRIP_INCREASE_DIVISOR + 1);
     }
 
     Platform getPlatform() {

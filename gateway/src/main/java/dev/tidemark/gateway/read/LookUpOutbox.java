@@ -64,30 +64,11 @@ final class LookUpOutbox {
         for (LookUpCall.Attempt attempt : attempts) {
             lookUps.add(attempt.getLookUp());
         }
-        long startNanos = worker.isOnOtherHost ? client.getPlatform().getNanos() : 0;
-        client.getTransport()
-                .call(
-                        worker.address,
-                        LookUpProtocol.LOOK_UP,
-                        new LookUpBatch(lookUps),
-                        WorkerProtocol.READ_TIMEOUT_MILLIS)
-                .whenComplete((response, _) -> {
-                    long endNanos = client.getPlatform().getNanos();
-                    if (response != null) {
-                        worker.frontier = response.frontier();
-                        if (worker.isOnOtherHost) {
-                            client.recordRoundTrip(endNanos - startNanos);
-                        }
-                    }
-                    for (int index = 0; index < attempts.size(); index++) {
-                        attempts.get(index)
-                                .finish(
-                                        response == null
-                                                ? null
-                                                : response.results().get(index),
-                                        endNanos);
-                    }
-                });
+        client.callWorker(worker, lookUps, (response, endNanos) -> {
+            for (int index = 0; index < attempts.size(); index++) {
+                attempts.get(index).finish(response == null ? null : response.results().get(index), endNanos);
+            }
+        });
     }
 
     @SuppressWarnings("ReferenceEquality") // A topology has one destination for each worker.
@@ -118,6 +99,9 @@ final class LookUpOutbox {
         rotation = (int) client.getPlatform().generateRandom();
         for (Batch batch : sent) {
             sendCall(client, batch.attempts());
+        }
+        if (intervalNanos > 0) {
+            client.updateLaggingWorkers();
         }
     }
 }

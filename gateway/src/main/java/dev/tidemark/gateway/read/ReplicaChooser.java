@@ -46,6 +46,8 @@ public final class ReplicaChooser {
     private volatile long averageLatencyNanos;
 
     private volatile long slowLatencyNanos;
+    private volatile IntSet laggingNodeIds = IntSet.of();
+    private volatile long laggingEndNanos;
 
     private volatile Location location = new Location(-1, IntSet.of(), -1);
 
@@ -77,6 +79,7 @@ public final class ReplicaChooser {
         for (int nodeId : replicas) {
             long score = Integer.toUnsignedLong(HashCommon.murmurHash3(rotation * 31 + nodeId));
             score += nodeId == preferredNodeId ? 1L << 32 : 0;
+            score -= isSelective && isLagging(nodeId) ? 1L << 33 : 0;
             score -= isSuspected(nodeId) ? 1L << 34 : 0;
             if (score > bestScore && !excludedNodeIds.contains(nodeId)) {
                 bestScore = score;
@@ -84,6 +87,16 @@ public final class ReplicaChooser {
             }
         }
         return bestNodeId;
+    }
+
+    /** Makes selective reads avoid {@code nodeIds}, until the next call and at most for {@link #PROBE_INTERVAL_NANOS}. */
+    void setLaggingWorkers(IntSet nodeIds) {
+        laggingEndNanos = platform.getNanos() + PROBE_INTERVAL_NANOS;
+        laggingNodeIds = nodeIds;
+    }
+
+    private boolean isLagging(int nodeId) {
+        return laggingNodeIds.contains(nodeId) && platform.getNanos() - laggingEndNanos < 0;
     }
 
     boolean hasLocalReplica(Topology topology, int partition) {

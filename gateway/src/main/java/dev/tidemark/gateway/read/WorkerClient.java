@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 public record WorkerClient(
         ClusterClient cluster, Transport transport, ReplicaChooser chooser, LookUpClient lookUps, ReadCaches caches) {
     public static WorkerClient create(int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches) {
+        ReplicaChooser chooser = new ReplicaChooser(nodeId, cluster.platform());
         return new WorkerClient(
                 cluster,
                 transport,
-                new ReplicaChooser(nodeId, cluster.platform()),
-                new LookUpClient(transport, cluster.platform()),
+                chooser,
+                new LookUpClient(transport, cluster.platform(), chooser),
                 caches);
     }
 

@@ -58,8 +58,9 @@ class LookUpClientTest implements Transport {
 
     private final NettyTransport loops = new NettyTransport(LOCAL_ADDRESS, 1, PeerOptions.PLAINTEXT);
     private final BlockingQueue<SentCall> sentCalls = new LinkedBlockingQueue<>();
+    private final BlockingQueue<SentCall> sentProbes = new LinkedBlockingQueue<>();
     private final ReplicaChooser chooser = new ReplicaChooser(0, Platform.SYSTEM);
-    private final LookUpClient client = new LookUpClient(this, Platform.SYSTEM);
+    private final LookUpClient client = new LookUpClient(this, Platform.SYSTEM, chooser);
     private Topology topology = createTopology(1);
 
     private record SentCall(int nodeId, List<LookUp> lookUps, CompletableFuture<LookUpResults> response) {
@@ -152,7 +153,7 @@ class LookUpClientTest implements Transport {
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         SentCall call = new SentCall(target.port(), ((LookUpBatch) request).lookUps(), new CompletableFuture<>());
-        sentCalls.add(call);
+        (call.lookUps().isEmpty() ? sentProbes : sentCalls).add(call);
         return (CompletableFuture<R>) call.response();
     }
 
