@@ -24,7 +24,17 @@ final class SlowLeaderDetector {
     /** Below this, scheduling noise decides the ratio. */
     private static final long MIN_EXCESS_MICROS = 20_000;
 
+    /**
+     * On separate hosts a smaller difference counts too, if it lasts twice as long. A leader whose probes took 12 ms instead of 2
+     * had five times the commit latency, because each commit passes it several times. See journal/where-the-time-goes.md.
+     */
+    private static final int LASTING_MIN_RATIO = 3;
+
+    private static final long LASTING_MIN_EXCESS_MICROS = 3_000;
+    private static final int LASTING_WINDOW_FACTOR = 2;
+
     private final Queue<Boolean> recentVerdicts = EvictingQueue.create(RECENT_WINDOW_COUNT);
+    private final Queue<Boolean> lastingVerdicts = EvictingQueue.create(LASTING_WINDOW_FACTOR * RECENT_WINDOW_COUNT);
     private long term;
     private long previousLastIndex;
     private boolean hasLedAtFullSpeed;
@@ -37,6 +47,7 @@ final class SlowLeaderDetector {
         if (leadership.term() != term) {
             term = leadership.term();
             recentVerdicts.clear();
+            lastingVerdicts.clear();
             hasLedAtFullSpeed = false;
         }
         long leaderMicros = computeQuorumMicros(leadership.leader(), leadership.replicas(), reports);
@@ -47,16 +58,25 @@ final class SlowLeaderDetector {
                 .map(follower -> new Transfer(
                         follower, computeQuorumMicros(follower, leadership.replicas(), reports), leaderMicros))
                 .min(Comparator.comparingLong(Transfer::successorMicros))
-                .filter(best -> leaderMicros >= MIN_RATIO * best.successorMicros() + MIN_EXCESS_MICROS);
+                .filter(best -> isMuchFaster(best)
+                        || (!best.successor().sharesHost(leadership.leader())
+                                && leaderMicros >= LASTING_MIN_RATIO * best.successorMicros() + LASTING_MIN_EXCESS_MICROS));
         previousLastIndex = getLastIndex(reports, leadership.leader());
-        recentVerdicts.add(transfer.isPresent());
-        hasLedAtFullSpeed |= Collections.frequency(recentVerdicts, false) >= SLOW_WINDOW_COUNT;
+        recentVerdicts.add(transfer.filter(SlowLeaderDetector::isMuchFaster).isPresent());
+        lastingVerdicts.add(transfer.isPresent());
+        hasLedAtFullSpeed |= Collections.frequency(lastingVerdicts, false) >= SLOW_WINDOW_COUNT;
         // If the successor of a slow leader is slow from the start, the leader's work is the cause.
         boolean mayTransfer = hasLedAtFullSpeed
                 || reports.values().stream()
                         .map(LatencyReport::transferredTerm)
                         .noneMatch(ended -> ended > 0 && ended == term - 1);
-        return transfer.filter(_ -> mayTransfer && Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT);
+        boolean isSlow = Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT
+                || Collections.frequency(lastingVerdicts, true) >= LASTING_WINDOW_FACTOR * SLOW_WINDOW_COUNT;
+        return transfer.filter(_ -> mayTransfer && isSlow);
+    }
+
+    private static boolean isMuchFaster(Transfer transfer) {
+        return transfer.leaderMicros() >= MIN_RATIO * transfer.successorMicros() + MIN_EXCESS_MICROS;
     }
 
     /** Returns the round trip from {@code center} to the last member that a majority needs. */

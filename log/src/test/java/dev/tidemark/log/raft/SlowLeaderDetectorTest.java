@@ -26,6 +26,7 @@ class SlowLeaderDetectorTest {
     private final Set<Integer> laggingNodes = new HashSet<>();
     private final List<Integer> leaders = new ArrayList<>(List.of(0));
     private long lastIndex;
+    private boolean hasSeparateHosts = true;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
@@ -84,9 +85,23 @@ class SlowLeaderDetectorTest {
         assertThat(leaders).containsExactly(0, memberCount - 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void transfersFromAModeratelySlowLeaderOnlyLaterAndBetweenHosts(boolean separateHosts) {
+        hasSeparateHosts = separateHosts;
+        runWindows(3, 7, node -> node == 0 ? 12_000 : 2_000);
+        assertThat(leaders).hasSize(1);
+
+        runWindows(3, 1, node -> node == 0 ? 12_000 : 2_000);
+        assertThat(leaders).hasSize(separateHosts ? 2 : 1);
+
+        runWindows(3, 500, node -> node == leaders.getLast() ? 12_000 : 2_000);
+        assertThat(leaders).as("after the successor was as slow").hasSize(separateHosts ? 2 : 1);
+    }
+
     private void runWindows(int memberCount, int windowCount, IntToLongFunction delayMicrosByNode) {
         List<NodeAddress> members = IntStream.range(0, memberCount)
-                .mapToObj(LogCluster::createAddress)
+                .mapToObj(node -> new NodeAddress(hasSeparateHosts ? "host-" + node : "host", node))
                 .toList();
         for (int window = 0; window < windowCount; window++) {
             lastIndex += 100;
