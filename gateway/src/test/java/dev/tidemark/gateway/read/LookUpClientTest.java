@@ -59,8 +59,8 @@ class LookUpClientTest implements Transport {
     private final NettyTransport loops = new NettyTransport(LOCAL_ADDRESS, 1, PeerOptions.PLAINTEXT);
     private final BlockingQueue<SentCall> sentCalls = new LinkedBlockingQueue<>();
     private final BlockingQueue<SentCall> sentProbes = new LinkedBlockingQueue<>();
-    private final ReplicaChooser chooser = new ReplicaChooser(0, Platform.SYSTEM);
-    private final LookUpClient client = new LookUpClient(this, Platform.SYSTEM, chooser);
+    private ReplicaChooser chooser = new ReplicaChooser(0, Platform.SYSTEM);
+    private LookUpClient client = new LookUpClient(this, Platform.SYSTEM, chooser);
     private Topology topology = createTopology(1);
 
     private record SentCall(int nodeId, List<LookUp> lookUps, CompletableFuture<LookUpResults> response) {
@@ -70,6 +70,33 @@ class LookUpClientTest implements Transport {
                     lookUps.stream()
                             .map(lookUp -> new LookUpResult(List.of(Row.of(lookUp.key(), lookUp.timestamp())), 1))
                             .toList()));
+        }
+    }
+
+    private static final class StoppedClock implements Platform {
+        @Override
+        public long getNanos() {
+            return 0;
+        }
+
+        @Override
+        public void sleep(long nanos, Cancellation cancellation) {
+            throw new AssertionError("a look-up does not sleep");
+        }
+
+        @Override
+        public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+            cancellation.await(future);
+        }
+
+        @Override
+        public long generateRandom() {
+            return 0;
+        }
+
+        @Override
+        public void runInBackground(Runnable task) {
+            task.run();
         }
     }
 
@@ -128,6 +155,28 @@ class LookUpClientTest implements Transport {
     }
 
     @Test
+    void workerWithAnOldFrontierIsProbedAndAvoidedInALargeCluster() {
+        Platform stoppedClock = new StoppedClock();
+        chooser = new ReplicaChooser(0, stoppedClock);
+        client = new LookUpClient(this, stoppedClock, chooser);
+        topology = createTopology(4);
+        startCall(1, 1);
+        List<SentCall> sent = Stream.generate(this::takeCall).limit(4).toList();
+        SentCall lagging = sent.getLast();
+        for (SentCall call : sent) {
+            long frontier = call.equals(lagging) ? FRONTIER : FRONTIER + 2 * LagDetector.MAX_EXTRA_DELAY_MICROS;
+            call.response().complete(new LookUpResults(frontier, List.of(new LookUpResult(List.of(), 0))));
+        }
+
+        client.updateLaggingWorkers();
+
+        List<Integer> group = topology.replicas().get((lagging.nodeId() - 1) / REPLICA_COUNT);
+        assertThat(sentProbes).isNotEmpty().allMatch(probe -> group.contains(probe.nodeId()));
+        assertThat(IntStream.range(0, 100))
+                .noneMatch(rotation -> chooser.chooseReplica(topology, group, Set.of(), rotation, true) == lagging.nodeId());
+    }
+
+    @Test
     void failureOfOneGroupLeavesNoResult() {
         topology = createTopology(2);
         LookUpCall call = startCall(1, 1);
@@ -170,7 +219,7 @@ class LookUpClientTest implements Transport {
     private LookUpCall startCall(long key, long timestamp) {
         ReadSpec spec = ReadSpec.of(TABLE.id(), new KeyCondition.Equal(List.of(1), Set.of(KeyCodec.encode(key))));
         var context = new WorkerCall.Context(
-                Platform.SYSTEM, () -> topology, chooser, Cancellation::new, null, MemoryContext.UNTRACKED);
+                client.getPlatform(), () -> topology, chooser, Cancellation::new, null, MemoryContext.UNTRACKED);
         return client.tryStartCall(context, LookUpTarget.find(spec, TABLE), timestamp, 0);
     }
 

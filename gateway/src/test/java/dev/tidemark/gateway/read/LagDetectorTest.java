@@ -1,0 +1,79 @@
+package dev.tidemark.gateway.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LagDetectorTest {
+    private static final List<List<Integer>> GROUPS = List.of(List.of(1, 2, 3), List.of(4, 5, 6));
+    private static final long FRONTIER = 1_000_000;
+    private static final long MAX_DELAY_MICROS = LagDetector.MAX_EXTRA_DELAY_MICROS;
+
+    private final LagDetector detector = new LagDetector();
+    private final List<Integer> probedNodeIds = new ArrayList<>();
+    private long nowNanos;
+
+    @Test
+    void currentWorkersGetNoProbes() {
+        answerCall(1, FRONTIER);
+        answerCall(4, FRONTIER - MAX_DELAY_MICROS);
+
+        assertThat(findLaggingWorkers()).isEmpty();
+        assertThat(probedNodeIds).isEmpty();
+    }
+
+    @Test
+    void laggingWorkerIsAvoidedAndProbedUntilItHasCaughtUp() {
+        answerCall(1, FRONTIER);
+        answerCall(4, FRONTIER - MAX_DELAY_MICROS - 1);
+        assertThat(findLaggingWorkers()).containsExactly(4);
+        assertThat(probedNodeIds).containsExactly(5, 6);
+
+        nowNanos += LagDetector.PROBE_INTERVAL_NANOS;
+        assertThat(findLaggingWorkers()).containsExactly(4);
+        assertThat(probedNodeIds).containsExactly(4, 5, 6);
+
+        answerCall(4, FRONTIER);
+        assertThat(findLaggingWorkers()).isEmpty();
+        nowNanos += LagDetector.WATCH_NANOS;
+        assertThat(findLaggingWorkers()).isEmpty();
+        assertThat(probedNodeIds).isEmpty();
+    }
+
+    @Test
+    void silentWorkerLagsFromItsFirstUnansweredCall() {
+        detector.recordCall(2, nowNanos);
+        nowNanos += 1_000 * MAX_DELAY_MICROS;
+        detector.recordCall(2, nowNanos);
+        assertThat(findLaggingWorkers()).isEmpty();
+
+        nowNanos += 1_000;
+
+        assertThat(findLaggingWorkers()).containsExactly(2);
+    }
+
+    @Test
+    void eachGroupKeepsAReplica() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < 10_000; step++) {
+            nowNanos += random.nextLong(LagDetector.PROBE_INTERVAL_NANOS);
+            detector.recordCall(random.nextInt(1, 7), nowNanos);
+            answerCall(random.nextInt(1, 7), FRONTIER + nowNanos / 1_000 - random.nextLong(10 * MAX_DELAY_MICROS));
+            assertThat(GROUPS).noneMatch(findLaggingWorkers()::containsAll);
+        }
+    }
+
+    private void answerCall(int nodeId, long frontier) {
+        detector.recordCall(nodeId, nowNanos);
+        detector.recordResponse(nodeId, frontier, nowNanos);
+    }
+
+    private Set<Integer> findLaggingWorkers() {
+        probedNodeIds.clear();
+        return detector.findLaggingWorkers(GROUPS, nowNanos, probedNodeIds::add);
+    }
+}
