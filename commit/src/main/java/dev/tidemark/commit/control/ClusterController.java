@@ -261,8 +261,9 @@ public final class ClusterController {
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {
             lastRetentionMillis = nowMillis;
-            if (available) {
-                capacities.updateExclusions(Placement.collectEligibleWorkers(registered, health), registered, disks);
+            Map<Integer, String> workers = Placement.collectEligibleWorkers(registered, health);
+            if (available && workers.keySet().stream().noneMatch(id -> health.hasUnmeasuredReplicas(registered, id))) {
+                capacities.updateExclusions(workers, registered, disks);
             }
             dropAbandonedStages(state, nowMillis);
             if (available && health.hasLiveGateway()) {

@@ -89,6 +89,19 @@ record NodeHealth(
                 && status.usage().exhaustedPartitions().contains(partition);
     }
 
+    /** Returns whether the worker has replicas that it has not yet opened after a start. Their files then look like foreign data. */
+    boolean hasUnmeasuredReplicas(Topology topology, int nodeId) {
+        long storedCount = topology.listPartitions(nodeId).stream()
+                .filter(partition -> findStatus(nodeId, partition)
+                        .filter(status -> status.state() == PartitionStatus.State.COPYING)
+                        .isEmpty())
+                .count();
+        return isLive(nodeId)
+                && reports.get(nodeId) instanceof NodeReport report
+                && report.heartbeat().disks().worker() instanceof DiskReport.WorkerStatus status
+                && status.usage().replicaCount() < storedCount;
+    }
+
     boolean hasLiveGateway() {
         return reports.values().stream()
                 .anyMatch(report -> report.isLive() && report.heartbeat().gateway() != null);

@@ -90,6 +90,23 @@ class DiskControlTest {
     }
 
     @Test
+    void workerThatIsStillOpeningItsReplicasKeepsThem() {
+        partitionBytes = 8 * GIB;
+        startCluster(new SimulatedController(6, 3));
+        long version = cluster.getState().topology().version();
+        cluster.stepListener = () -> {};
+
+        cluster.nodes.get(5).disks = TestDisks.createReport(
+                "disk 5",
+                DISK_BYTES,
+                DISK_BYTES - 6 * partitionBytes,
+                TestDisks.createUsage(Long.MAX_VALUE, 0, 0, HistoryUsage.EMPTY));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getState().topology().version()).isEqualTo(version);
+    }
+
+    @Test
     void noPartitionMovesToWorkersThatLackRoomForIt() {
         startCluster(new SimulatedController(6, 3));
         long version = cluster.getState().topology().version();

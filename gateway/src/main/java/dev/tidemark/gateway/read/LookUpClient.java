@@ -1,13 +1,13 @@
 package dev.tidemark.gateway.read;
 
-import dev.tidemark.commit.protocol.LookUpProtocol;
-import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
-import dev.tidemark.commit.protocol.WorkerProtocol;
-import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.protocol.LookUpProtocol;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
+import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
 import dev.tidemark.commit.protocol.LookUpTarget;
+import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.transport.NodeAddress;
@@ -144,7 +144,11 @@ public final class LookUpClient {
             lagDetector.recordCall(worker.nodeId, startNanos);
         }
         transport
-                .call(worker.address, LookUpProtocol.LOOK_UP, new LookUpBatch(lookUps), WorkerProtocol.READ_TIMEOUT_MILLIS)
+                .call(
+                        worker.address,
+                        LookUpProtocol.LOOK_UP,
+                        new LookUpBatch(lookUps),
+                        WorkerProtocol.READ_TIMEOUT_MILLIS)
                 .whenComplete((response, _) -> {
                     long endNanos = platform.getNanos();
                     if (response != null) {

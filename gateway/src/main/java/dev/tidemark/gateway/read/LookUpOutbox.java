@@ -2,8 +2,6 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.commit.protocol.LookUpProtocol;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
-import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
-import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.transport.loop.CarrierLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +64,8 @@ final class LookUpOutbox {
         }
         client.callWorker(worker, lookUps, (response, endNanos) -> {
             for (int index = 0; index < attempts.size(); index++) {
-                attempts.get(index).finish(response == null ? null : response.results().get(index), endNanos);
+                attempts.get(index)
+                        .finish(response == null ? null : response.results().get(index), endNanos);
             }
         });
     }

@@ -14,11 +14,7 @@ public record WorkerClient(
     public static WorkerClient create(int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches) {
         ReplicaChooser chooser = new ReplicaChooser(nodeId, cluster.platform());
         return new WorkerClient(
-                cluster,
-                transport,
-                chooser,
-                new LookUpClient(transport, cluster.platform(), chooser),
-                caches);
+                cluster, transport, chooser, new LookUpClient(transport, cluster.platform(), chooser), caches);
     }
 
     /** Returns the stored tables. {@code replicaIndex} is the only replica of each partition to read from, or null for any. */

@@ -173,7 +173,8 @@ class LookUpClientTest implements Transport {
         List<Integer> group = topology.replicas().get((lagging.nodeId() - 1) / REPLICA_COUNT);
         assertThat(sentProbes).isNotEmpty().allMatch(probe -> group.contains(probe.nodeId()));
         assertThat(IntStream.range(0, 100))
-                .noneMatch(rotation -> chooser.chooseReplica(topology, group, Set.of(), rotation, true) == lagging.nodeId());
+                .noneMatch(rotation ->
+                        chooser.chooseReplica(topology, group, Set.of(), rotation, true) == lagging.nodeId());
     }
 
     @Test

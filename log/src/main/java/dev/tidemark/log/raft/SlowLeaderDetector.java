@@ -60,7 +60,8 @@ final class SlowLeaderDetector {
                 .min(Comparator.comparingLong(Transfer::successorMicros))
                 .filter(best -> isMuchFaster(best)
                         || (!best.successor().sharesHost(leadership.leader())
-                                && leaderMicros >= LASTING_MIN_RATIO * best.successorMicros() + LASTING_MIN_EXCESS_MICROS));
+                                && leaderMicros
+                                        >= LASTING_MIN_RATIO * best.successorMicros() + LASTING_MIN_EXCESS_MICROS));
         previousLastIndex = getLastIndex(reports, leadership.leader());
         recentVerdicts.add(transfer.filter(SlowLeaderDetector::isMuchFaster).isPresent());
         lastingVerdicts.add(transfer.isPresent());

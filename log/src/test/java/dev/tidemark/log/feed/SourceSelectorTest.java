@@ -45,7 +45,8 @@ class SourceSelectorTest {
         selectSource(remote);
         assertThat(remote.claimComparison(0)).isEqualTo(SECOND);
         assertThat(remote.claimComparison(1)).isNull();
-        assertThat(remote.claimComparison(SourceSelector.COMPARISON_INTERVAL_NANOS)).isEqualTo(SECOND);
+        assertThat(remote.claimComparison(SourceSelector.COMPARISON_INTERVAL_NANOS))
+                .isEqualTo(SECOND);
 
         for (NodeAddress replica : REPLICAS) {
             SourceSelector local = new SourceSelector(new NodeAddress(replica.host(), 2), 0, _ -> false);

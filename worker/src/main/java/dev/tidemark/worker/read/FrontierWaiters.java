@@ -51,7 +51,8 @@ public final class FrontierWaiters {
         if (frontier >= timestamp) {
             action.run();
         } else if (timestamp - frontier <= PartitionStatus.MAX_LAG_MICROS
-                && tryAdd(new Waiter(timestamp, System.nanoTime() + TIMEOUT_NANOS, bindToCurrentLoop(action), refusal))) {
+                && tryAdd(
+                        new Waiter(timestamp, System.nanoTime() + TIMEOUT_NANOS, bindToCurrentLoop(action), refusal))) {
             // The frontier may have advanced before the apply thread could see the new waiter.
             releaseWaiters();
         } else {
