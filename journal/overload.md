@@ -50,6 +50,25 @@ The limit has a floor, because point statements can be slow for other reasons, a
 **It costs about a third of the ingest rate while it is active**, and the p99 still misses the goal of 30 ms. The limit sat near its floor of about 290,000 events/s, which is two thirds of this machine's capacity.
 Without it the workers' lag averaged 0.6 s, and with it 14 ms. The steal was 0.1 cores.
 
+## Point statements that are slow anyway
+
+On separate machines a point statement took over 15 ms without any ingest, so the limit never left its floor.
+
+| Option | Verdict |
+|---|---|
+| Each gateway lifts its limit now and then, and watches the latency | Not built. One of 18 gateways changes too little to see, so all would conclude that the limit is useless |
+| The baseline is the latency whenever this gateway is at its floor | Not built. It includes the queue of the other gateways' writes, so they raise each other's baselines |
+| **All gateways go to the floor together, for 0.4 s in every 5 s of the wall clock, and then tolerate 1.5 times that latency** | Chosen: `LatencyBaseline`. Only gateways whose point statements are mostly slow do it |
+
+`BulkRateLimitTest` simulates 1 to 8 gateways, each of which could saturate the server, and point statements that take 50 to 95 ms anyway. The floor is 26% of the capacity.
+
+| Variant | Bulk writes, of the capacity | Point statements' p99 |
+|---|---|---|
+| A probe of fixed length | 65 to 68% with one or two gateways | 3.3 s in one run: a long queue outlasted the probe, and became the baseline |
+| A probe of at least 8 latencies, and no decrease while the latency falls | 69 to 79% | |
+| Decreases of 4% instead of 15% | over 80% | 3.7 to 5.3 times the baseline |
+| **The rate follows the distance to the tolerated latency, and the latency's trend** | 89 to 92% | 2.4 times |
+
 ## The leader's zone is killed
 
 At 15,000 corrections/s, as many reads, and 150,000 events/s, the longest correction took 0.84 s, and the run verified. The empty tail caused 862 mismatches, fewer than one for each of the 2,500 sessions.

@@ -65,7 +65,9 @@ final class SlowLeaderDetector {
         previousLastIndex = getLastIndex(reports, leadership.leader());
         recentVerdicts.add(transfer.filter(SlowLeaderDetector::isMuchFaster).isPresent());
         lastingVerdicts.add(transfer.isPresent());
-        hasLedAtFullSpeed |= Collections.frequency(lastingVerdicts, false) >= SLOW_WINDOW_COUNT;
+        hasLedAtFullSpeed |=
+                Collections.indexOfSubList(List.copyOf(lastingVerdicts), Collections.nCopies(SLOW_WINDOW_COUNT, false))
+                        >= 0;
         // If the successor of a slow leader is slow from the start, the leader's work is the cause.
         boolean mayTransfer = hasLedAtFullSpeed
                 || reports.values().stream()
