@@ -44,6 +44,7 @@ public final class ExecutablePlan {
     private final boolean readsTables;
     private final Set<String> settingNames;
     private final Set<Integer> sequenceIds;
+    private final boolean numbersStoredRows;
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
     private final @Nullable RowShape rowShape;
@@ -83,6 +84,12 @@ public final class ExecutablePlan {
                 ? Plans.collectSettings(plan.source())
                 : Set.copyOf(Sets.union(Plans.collectSettings(plan.source()), referenceRules.collectSettings()));
         sequenceIds = Plans.collectSequenceIds(plan.source());
+        numbersStoredRows = !sequenceIds.isEmpty()
+                && Plans.containsNode(
+                        plan.source(),
+                        node -> node instanceof Plan.Ordinal ordinal
+                                && ordinal.sequenceId() != null
+                                && Plans.readsTables(ordinal.input()));
         resultTypeHash = hashTypes(listResultTypes(plan));
         writeStrategy = referenceRules == null ? WriteStrategy.choose(plan, dataflow) : new WriteStrategy.General();
         rowShape = plan instanceof StatementPlan.Write write && targetTable != null && referenceRules == null
@@ -175,6 +182,11 @@ public final class ExecutablePlan {
 
     public Set<Integer> getSequenceIds() {
         return sequenceIds;
+    }
+
+    /** Returns whether concurrent writes can add or retract rows that take sequence values. */
+    boolean numbersStoredRows() {
+        return numbersStoredRows;
     }
 
     public boolean usesSequence(int sequenceId) {

@@ -505,7 +505,10 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     private Environment createEnvironment(TransactionHost host) {
-        return inputs.createEnvironment(host, () -> readsTables() && !isOnlyStaged());
+        return inputs.createEnvironment(
+                host,
+                () -> readsTables() && !isOnlyStaged(),
+                Objects.requireNonNull(plan).numbersStoredRows());
     }
 
     private EffectBuilder createEffectBuilder() {

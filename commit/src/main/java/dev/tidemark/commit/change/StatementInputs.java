@@ -61,18 +61,20 @@ final class StatementInputs {
     }
 
     /** {@code mayRepeat} tells whether another evaluation can follow, so that the sequence values must be kept. */
-    Environment createEnvironment(TransactionHost host, BooleanSupplier mayRepeat) {
-        return new StatementEnvironment(host, mayRepeat);
+    Environment createEnvironment(TransactionHost host, BooleanSupplier mayRepeat, boolean numbersStoredRows) {
+        return new StatementEnvironment(host, mayRepeat, numbersStoredRows);
     }
 
     private final class StatementEnvironment implements Environment, DataSource {
         private final TransactionHost host;
         private final BooleanSupplier mayRepeat;
+        private final boolean numbersStoredRows;
         private final @Nullable ReusableValues earlierValues =
                 sequenceValues.isEmpty() ? null : new ReusableValues(sequenceValues);
 
-        StatementEnvironment(TransactionHost host, BooleanSupplier mayRepeat) {
+        StatementEnvironment(TransactionHost host, BooleanSupplier mayRepeat, boolean numbersStoredRows) {
             this.mayRepeat = mayRepeat;
+            this.numbersStoredRows = numbersStoredRows;
             this.host = host;
         }
 
@@ -157,14 +159,14 @@ final class StatementInputs {
                 drawn = new DrawnValue(sequenceId, row.hashCode(), drawValue(sequenceId, expectedCount));
                 sequenceValues.add(drawn);
             } else {
-                host.reportSequenceValue(context, sequenceId, drawn.value(), false);
+                host.reportSequenceValue(context, sequenceId, drawn.value(), false, numbersStoredRows);
             }
             return drawn.value();
         }
 
         private long drawValue(int sequenceId, long expectedCount) {
             long value = host.allocateSequenceValue(sequenceId, expectedCount);
-            host.reportSequenceValue(context, sequenceId, value, true);
+            host.reportSequenceValue(context, sequenceId, value, true, numbersStoredRows);
             return value;
         }
     }

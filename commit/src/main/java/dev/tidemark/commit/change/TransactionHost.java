@@ -67,8 +67,9 @@ public interface TransactionHost {
     /** {@code expectedCount} is how many values the statement is about to take, including this one. */
     long allocateSequenceValue(int sequenceId, long expectedCount);
 
-    /** Reports that the statement of {@code context} uses {@code value}, which {@code isNew} unless an earlier evaluation has drawn it. */
-    default void reportSequenceValue(StatementContext context, int sequenceId, long value, boolean isNew) {}
+    /** Reports that the statement of {@code context} uses {@code value}, which {@code isNew} unless an earlier evaluation has drawn it. A catch-up can retract one that {@code isTentative}. */
+    default void reportSequenceValue(
+            StatementContext context, int sequenceId, long value, boolean isNew, boolean isTentative) {}
 
     List<Row> readSystemRelation(String name, Row arguments);
 }

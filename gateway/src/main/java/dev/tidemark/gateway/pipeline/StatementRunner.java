@@ -234,6 +234,10 @@ final class StatementRunner {
         // The history comes first, because sending a result can fail.
         Queue<PendingNotice> notices = new ArrayDeque<>(1);
         CommitReport report = round.getReport();
+        resources
+                .sequences()
+                .settleValues(report.statistics().attemptCount() > 1
+                        || report.statistics().countConflictingUpdates() > 0);
         for (long timestamp : report.timestamps()) {
             int lastNumber = round.getLastNumber(notices.size());
             recordCommit(lastNumber, timestamp);
@@ -299,6 +303,8 @@ final class StatementRunner {
     }
 
     void recordCommit(int lastNumber, long timestamp) {
+        // A commit with DDL does not report its catch-up.
+        resources.sequences().settleValues(true);
         history.addCommit(lastNumber, timestamp);
         resources.settings().recordCommit(timestamp);
         resources.metrics().recordTransaction();

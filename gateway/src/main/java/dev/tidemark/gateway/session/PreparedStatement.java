@@ -10,13 +10,17 @@ import dev.tidemark.gateway.plan.PlanCache;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
+import dev.tidemark.sql.value.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -189,14 +193,13 @@ final class PreparedStatement {
     /** Keeps the converted literals while their types stay the same, and otherwise reads them from the text from then on. */
     private CompiledStatement replanNormalized(Catalog catalog) {
         List<SqlType> literalTypes = compiled.planned().parameterTypes();
-        // The label of an enum may belong to DDL that was rolled back.
         if (!literalTypes.isEmpty()
-                && literalTypes.stream().allMatch(type -> type.userType() == null)
                 && LiteralNormalizer.normalize(text) instanceof LiteralNormalizer.Normalized normalized) {
             try {
                 CompiledStatement replanned =
                         planCache.getPlan(normalized.text(), normalized.parameterTypes(), catalog);
-                if (replanned.planned().parameterTypes().equals(literalTypes)) {
+                if (replanned.planned().parameterTypes().equals(literalTypes)
+                        && hasCurrentLabels(normalized, literalTypes, catalog)) {
                     return replanned;
                 }
             } catch (SqlException _) {
@@ -204,6 +207,17 @@ final class PreparedStatement {
             }
         }
         return planCache.getPlan(text, List.of(), catalog);
+    }
+
+    /** A label may belong to DDL that was rolled back. */
+    private boolean hasCurrentLabels(LiteralNormalizer.Normalized normalized, List<SqlType> types, Catalog catalog) {
+        return IntStream.range(0, types.size())
+                .filter(index -> types.get(index).userType() != null)
+                .allMatch(index -> ValueFormats.parseText(
+                                normalized.parameterTexts().get(index),
+                                UserTypes.toInputType(catalog, types.get(index)),
+                                ZoneOffset.UTC)
+                        .equals(Objects.requireNonNull(literalValues).get(index)));
     }
 
     /** Returns whether the client has yet to learn result columns that depend on the catalog. */

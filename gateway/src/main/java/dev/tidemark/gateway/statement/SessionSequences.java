@@ -28,12 +28,19 @@ public final class SessionSequences {
     private @Nullable Entry lastEntry;
     private long lastStartMicros;
 
+    /** Read without the monitor, because every commit asks. */
+    private volatile boolean hasTentativeEntry;
+
     /** The start of the last statement that has read the values. */
     private long readMicros;
 
-    /** The value of a sequence, or null if the statement has a request id. */
+    /** The value of a sequence, or null if no committed row may have it. A catch-up can retract one that {@code isTentative}. */
     private record Entry(
-            long startMicros, int sequenceId, @Nullable Long value) {}
+            long startMicros, int sequenceId, @Nullable Long value, boolean isTentative) {
+        Entry settle(boolean hasCaughtUp) {
+            return isTentative ? new Entry(startMicros, sequenceId, hasCaughtUp ? null : value, false) : this;
+        }
+    }
 
     /** Returns the start of a statement that takes or reads values: {@code nowMicros}, unless that is not after the previous start. */
     public synchronized long assignStart(long nowMicros) {
@@ -49,7 +56,7 @@ public final class SessionSequences {
     public synchronized void prepareWrite(
             long startMicros, int counterId, boolean mayBeReplayed, Supplier<Catalog> catalog) {
         if (findSequence(counterId, catalog) instanceof SequenceDefinition sequence && mayBeReplayed) {
-            addEntry(new Entry(startMicros, sequence.id(), null), true);
+            addEntry(new Entry(startMicros, sequence.id(), null, false), true);
         }
     }
 
@@ -58,7 +65,8 @@ public final class SessionSequences {
      *
      * @throws SqlException 40001 if the count {@code isNew}, and a later statement has read the values without it
      */
-    public synchronized void recordCount(long startMicros, int counterId, long count, boolean isNew, Catalog catalog) {
+    public synchronized void recordCount(
+            long startMicros, int counterId, long count, boolean isNew, boolean isTentative, Catalog catalog) {
         if (startMicros < readMicros) {
             if (isNew) {
                 throw new SqlException(
@@ -67,7 +75,10 @@ public final class SessionSequences {
             }
         } else if (findSequence(counterId, () -> catalog) instanceof SequenceDefinition sequence) {
             try {
-                addEntry(new Entry(startMicros, sequence.id(), sequence.computeValue(count)), true);
+                addEntry(new Entry(startMicros, sequence.id(), sequence.computeValue(count), isTentative), true);
+                if (isTentative) {
+                    hasTentativeEntry = true;
+                }
             } catch (SqlException _) {
                 // The sequence has ended, which the write reports if it needs the value.
             }
@@ -77,7 +88,7 @@ public final class SessionSequences {
     /** Records a result of {@code nextval}, or unless it {@code isNext} the argument of {@code setval}. */
     public synchronized void recordValue(long startMicros, int sequenceId, long value, boolean isNext) {
         addEntry(
-                new Entry(startMicros, sequenceId, value),
+                new Entry(startMicros, sequenceId, value, false),
                 isNext || (lastEntry != null && lastEntry.sequenceId == sequenceId));
     }
 
@@ -107,6 +118,16 @@ public final class SessionSequences {
         return values.entrySet().stream()
                 .map(entry -> LastValues.formatEntry(entry.getKey(), entry.getValue()))
                 .collect(Collectors.joining());
+    }
+
+    /** Must follow each commit. {@code hasCaughtUp} is whether concurrent writes may have changed the rows of its statements. */
+    public void settleValues(boolean hasCaughtUp) {
+        if (hasTentativeEntry) {
+            synchronized (this) {
+                entriesBySequenceId.replaceAll((_, entry) -> entry.settle(hasCaughtUp));
+                hasTentativeEntry = false;
+            }
+        }
     }
 
     public synchronized void discardValues() {

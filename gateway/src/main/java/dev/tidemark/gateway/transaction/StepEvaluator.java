@@ -511,9 +511,11 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     }
 
     @Override
-    public void reportSequenceValue(StatementContext context, int sequenceId, long value, boolean isNew) {
+    public void reportSequenceValue(
+            StatementContext context, int sequenceId, long value, boolean isNew, boolean isTentative) {
         if (state.getOptions().sequences() instanceof SessionSequences sequences) {
-            sequences.recordCount(context.startMicros(), sequenceId, value, isNew, liveTransaction.getCatalog());
+            sequences.recordCount(
+                    context.startMicros(), sequenceId, value, isNew, isTentative, liveTransaction.getCatalog());
         }
     }
 

@@ -224,7 +224,7 @@ public final class DdlPlanner {
         List<Definition.ColumnSpecification> columns =
                 Binder.describeColumns(query.names(), query.outputs(), query.origins()).stream()
                         .map(column -> new Definition.ColumnSpecification(
-                                column.name(), column.type(), false, null, null, null))
+                                column.name(), UserTypes.getDeclaredType(catalog, column), false, null, null, null))
                         .toList();
         String name = create.name().name();
         TableDefinition template = TableEditor.createTable(

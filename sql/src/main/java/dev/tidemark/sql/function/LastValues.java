@@ -16,7 +16,7 @@ public final class LastValues {
     /** Replaces the value of a sequence that the statement advances too. */
     public static final String ADVANCED = "advanced";
 
-    /** Replaces a value that a write with a request id has taken. */
+    /** Replaces a value that the committed rows may not have. */
     public static final String UNKNOWN = "unknown";
 
     /** Replaces the value of a sequence on which the user has no privilege. */
@@ -59,7 +59,12 @@ public final class LastValues {
         String value = entries.substring(start + prefix.length(), end < 0 ? entries.length() : end);
         return switch (value) {
             case ADVANCED -> throw SqlException.createUnsupported(description + " in a write that changes it");
-            case UNKNOWN -> throw SqlException.createUnsupported(description + " after a write with a request id");
+            case UNKNOWN ->
+                throw SqlException.createUnsupported(description
+                                + " after a write with a request id, or one whose rows a concurrent write has changed,")
+                        .getError()
+                        .withHint("Use RETURNING.")
+                        .toException();
             case DENIED ->
                 throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + description);
             default -> Long.parseLong(value);

@@ -158,6 +158,23 @@ class UserTypesTest extends ThreeNodeFixture {
     }
 
     @Test
+    void laterLabelsAndTablesDoNotFailATransactionWithLiterals() throws SQLException {
+        try (Connection first = cluster.connect(1);
+                Connection second = cluster.connect(2)) {
+            createDocks(first);
+            executeAll(
+                    first,
+                    "BEGIN",
+                    "INSERT INTO visits VALUES ('north')",
+                    "SELECT * FROM visits WHERE dock = 'north'",
+                    "CREATE INDEX ON visits (dock)");
+            executeAll(second, "ALTER TYPE dock ADD VALUE 'west' BEFORE 'north'");
+            executeAll(first, "COMMIT");
+            assertThat(listRows(second, "SELECT * FROM visits")).containsExactly(List.of("north"));
+        }
+    }
+
+    @Test
     void preparedLiteralDoesNotOutliveItsLabel() throws SQLException {
         try (Connection connection = cluster.connect(1)) {
             createDocks(connection);

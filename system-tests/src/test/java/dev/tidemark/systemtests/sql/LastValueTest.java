@@ -47,6 +47,21 @@ class LastValueTest extends ThreeNodeFixture {
         }
     }
 
+    /** The row count stays the same, so the commit succeeds. */
+    @Test
+    void valueThatACatchUpMayHaveRetractedIsRefused() throws SQLException {
+        try (Connection writer = cluster.connect(1);
+                Connection other = cluster.connect(2)) {
+            String copy = "INSERT INTO loads (weight) SELECT load_id FROM stops";
+            executeAll(writer, "SET tidemark.pipeline_mode = atomic", "INSERT INTO stops VALUES (1), (2)", copy);
+            assertThat(readLong(writer, "SELECT lastval()")).isEqualTo(readLong(writer, "SELECT max(id) FROM loads"));
+            executeAll(writer, "BEGIN", copy);
+            executeAll(other, "UPDATE stops SET load_id = 3 WHERE load_id = 2");
+            executeAll(writer, "COMMIT");
+            assertThat(findSqlState(writer, "SELECT lastval()")).isEqualTo("0A000");
+        }
+    }
+
     @Test
     void resubmittedInsertLeavesNoValue() throws SQLException {
         String request = "SET LOCAL tidemark.request_id = 'load'; INSERT INTO loads (name) VALUES ('b')";

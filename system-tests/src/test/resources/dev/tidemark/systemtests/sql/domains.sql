@@ -41,6 +41,9 @@ UPDATE trucks SET stage = DEFAULT, load = load * 2 RETURNING *
 MERGE INTO trucks USING (VALUES ('A1')) v (p) ON plate = p WHEN MATCHED THEN UPDATE SET parcel = 99
 MERGE INTO trucks USING (VALUES ('a9')) v (p) ON plate = p WHEN NOT MATCHED THEN INSERT (plate) VALUES (p)
 SELECT lower(plate), load - 100, max(parcel) OVER () FROM trucks WHERE plate LIKE 'A%' ORDER BY plate
+CREATE TABLE spares AS SELECT load, load + 1 AS more FROM trucks
+INSERT INTO spares VALUES (1, 0)
+INSERT INTO spares VALUES (0, 1)
 CREATE TABLE trips (id int PRIMARY KEY, plate plate REFERENCES trucks ON DELETE SET NULL, net weight GENERATED ALWAYS AS (id - 1) STORED)
 INSERT INTO trips VALUES (1, 'A1')
 INSERT INTO trips VALUES (2, 'A1') RETURNING *
