@@ -54,7 +54,7 @@ CURRENT: 'current'; FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'group
 PRECEDING: 'preceding'; RANGE: 'range'; SETS: 'sets'; SOURCE: 'source'; TARGET: 'target'; UNBOUNDED: 'unbounded'; WITHIN: 'within';
 
 OPEN: '('; CLOSE_PARENTHESIS: ')'; OPEN_BRACKET: '['; CLOSE_BRACKET: ']';
-COMMA: ','; DOT: '.'; SEMICOLON: ';'; DOUBLE_COLON: '::';
+COMMA: ','; DOT: '.'; SEMICOLON: ';'; COLON: ':'; DOUBLE_COLON: '::';
 
 LINE_COMMENT: '--' {skipLineComment();};
 BLOCK_COMMENT: '/*' {skipBlockComment();};

@@ -225,7 +225,9 @@ fromPrimary
     | '(' fromItem ')' alias?                                                         # nestedSource
     ;
 alias: AS? identifier nameList?;
-columnDefinitionList: (AS identifier? | identifier) '(' identifier typeName (',' identifier typeName)* ')';
+columnDefinitionList
+    : (AS relation=identifier? | relation=identifier) '(' names+=identifier typeName (',' names+=identifier typeName)* ')'
+    ;
 
 expression
     : operand                                                                         # plainExpression
@@ -245,7 +247,7 @@ operand
     | INTERVAL STRING intervalUnit                                                    # intervalLiteral
     | simpleType STRING                                                               # typedLiteral
     | subquery                                                                        # scalarSubquery
-    | '(' expressionList ')'                                                          # parenthesized
+    | '(' expressionList ')' (OVERLAPS '(' otherPeriod=expressionList ')')?           # parenthesized
     | ROW '(' expressionList? ')'                                                     # row
     | EXISTS subquery                                                                 # exists
     | (ANY | SOME | ALL) (subquery | '(' expression ')')                              # quantifier
@@ -264,6 +266,7 @@ operand
         (OVER ('(' window ')' | windowName=identifier))?                              # call
     | qualifiedName                                                                   # column
     | operand '[' expression ']'                                                      # subscript
+    | operand '[' lower=expression? ':' upper=expression? ']'                   # slice
     | operand '::' typeName                                                           # postfixCast
     | operator=('+' | '-') operand                                                    # prefix
     | operand COLLATE qualifiedName                                                   # collate

@@ -33,6 +33,7 @@ final class ColumnNames {
             case ExpressionNode.Collate collate -> findOwnName(collate.operand());
             case ExpressionNode.Case choice -> findOwnName(choice.otherwise());
             case ExpressionNode.Subscript subscript -> findOwnName(subscript.container());
+            case ExpressionNode.Slice slice -> findOwnName(slice.container());
             case ExpressionNode.Exists _ -> "exists";
             case ExpressionNode.ArraySubquery _, ExpressionNode.ArrayConstructor _ -> "array";
             case ExpressionNode.RowConstructor _ -> "row";

@@ -22,6 +22,7 @@ import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
@@ -139,6 +140,11 @@ final class ExpressionBinder {
                         Relations.mapAll(bindAll(row.elements()), context::resolveUnknown), SqlType.RECORD);
             case ExpressionNode.Subscript subscript ->
                 functions.resolveSubscript(bind(subscript.container()), bind(subscript.index()));
+            case ExpressionNode.Slice slice ->
+                functions.resolveSlice(
+                        bind(slice.container()),
+                        bindBound(slice.lower(), 1),
+                        bindBound(slice.upper(), Integer.MAX_VALUE));
             case ExpressionNode.Cast cast -> bindCast(cast);
             case ExpressionNode.Collate collate -> checkCollatable(bind(collate.operand()));
             case ExpressionNode.Case choice -> bindCase(choice);
@@ -276,6 +282,10 @@ final class ExpressionBinder {
                     cast.type());
         }
         return functions.castExpression(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+    }
+
+    private Expression bindBound(@Nullable ExpressionNode bound, long defaultIndex) {
+        return bound == null ? new Expression.Constant(defaultIndex, SqlType.INT4) : bind(bound);
     }
 
     private static Expression checkCollatable(Expression operand) {

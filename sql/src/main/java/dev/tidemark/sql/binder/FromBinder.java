@@ -87,6 +87,10 @@ final class FromBinder {
                 applyAlias(
                         new TableFunctionBinder(context, outer.createChild(lateralFields)).bindFunction(function),
                         function.alias());
+            case FromNode.RecordFunction function ->
+                applyAlias(
+                        new TableFunctionBinder(context, outer.createChild(lateralFields)).bindRecordFunction(function),
+                        function.call().alias());
             case FromNode.Aliased aliased -> {
                 if (!aliased.alias().columnNames().isEmpty()) {
                     context.getImplicitReferences().noteColumnListUse();

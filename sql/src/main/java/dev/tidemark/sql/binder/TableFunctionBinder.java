@@ -1,12 +1,15 @@
 package dev.tidemark.sql.binder;
 
+import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
+import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.ResolvedCall;
 import dev.tidemark.sql.logical.ColumnSets;
@@ -18,6 +21,8 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.FromNode;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Binds a function in FROM. */
@@ -73,6 +78,52 @@ final class TableFunctionBinder {
                 call.columnNames().equals(List.of(name)) ? List.of(columnName) : call.columnNames(),
                 columns,
                 ordinality);
+    }
+
+    /** Each column is the member of its name, converted as a literal of the column's type would be. */
+    FromBinder.Source bindRecordFunction(FromNode.RecordFunction node) {
+        FromNode.TableFunction function = node.call();
+        List<String> names = Objects.requireNonNull(function.alias()).columnNames();
+        if (function.withOrdinality()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "WITH ORDINALITY cannot be used with a column definition list");
+        }
+        if (Set.copyOf(names).size() < names.size()) {
+            throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column name is specified more than once in " + names);
+        }
+        List<Expression> arguments = binder.bindAll(function.arguments());
+        ResolvedCall call =
+                context.getFunctions().resolveSetFunction("$" + function.name().name(), arguments);
+        Column object = planning.createColumn(call.types().getFirst());
+        Relation rows = new Relation.FlatMap(
+                deferred.attachColumns(Relation.UNIT, arguments),
+                call.function(),
+                call.arguments(),
+                false,
+                List.of(object));
+        List<Expression> values = Streams.zip(
+                        names.stream(), node.columnTypes().stream(), (name, type) -> extractMember(object, name, type))
+                .toList();
+        Projection projection = planning.materialize(rows, values);
+        return new FromBinder.Source(projection.relation(), FromBinder.createFields(function.name().name(), names, projection.columns()));
+    }
+
+    private Expression extractMember(Expression object, String name, SqlType type) {
+        if (type.isArray() || type.kind() == TypeKind.ENUM) {
+            throw SqlException.createUnsupported("an array or user-defined type in a column definition list");
+        }
+        Functions functions = context.getFunctions();
+        Expression key = new Constant(name, SqlType.TEXT);
+        Expression member = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB
+                ? functions.resolveFunction(
+                        "$json_member",
+                        List.of(functions.castExpression(object, SqlType.of(TypeKind.JSON), CastContext.EXPLICIT), key))
+                : functions.resolveOperator("->>", object, key);
+        // An explicit cast would truncate a text that is too long.
+        return functions.castExpression(
+                functions.castExpression(member, type.withoutModifiers(), CastContext.EXPLICIT),
+                type,
+                CastContext.ASSIGNMENT);
     }
 
     /** Shorter arrays are padded with NULLs, which is what a subscript past the end yields. */

@@ -2,6 +2,8 @@ package dev.tidemark.sql.function;
 
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.value.Texts;
@@ -30,6 +32,10 @@ final class ArrayFunctions {
                 (Row array, Long index, Long lowerBound) -> index >= lowerBound && index - lowerBound < array.getWidth()
                         ? array.get((int) (index - lowerBound))
                         : null);
+        registry.define("$slice(anyarray,int4,int4):anyarray", (Row array, Long lower, Long upper) -> {
+            int start = Math.clamp(lower - 1, 0, array.getWidth());
+            return array.slice(start, Math.clamp(upper, start, array.getWidth()));
+        });
         registry.define("cardinality(anyarray):int4", (Row array) -> (long) array.getWidth());
         registry.define(
                 "array_length array_upper(anyarray,int4):int4",
@@ -78,6 +84,45 @@ final class ArrayFunctions {
                 arguments -> arguments.getNullable(0) instanceof String text
                         ? collectElements(splitText(text, (String) arguments.getNullable(1)))
                         : null);
+        defineRearrangements(registry);
+    }
+
+    private static void defineRearrangements(FunctionRegistry registry) {
+        registry.defineNullable(
+                "array_replace(anyarray,anyelement,anyelement):anyarray",
+                arguments -> arguments.getNullable(0) instanceof Row array
+                        ? replaceElements(array, arguments.getNullable(1), arguments.getNullable(2))
+                        : null);
+        registry.defineNullable(
+                "array_positions(anyarray,anyelement):_int4",
+                arguments -> arguments.getNullable(0) instanceof Row array
+                        ? Row.of(findIndexes(array, arguments.getNullable(1))
+                                .mapToObj(index -> index + 1L)
+                                .toArray())
+                        : null);
+        registry.define(
+                "array_reverse(anyarray):anyarray",
+                (Row array) ->
+                        Row.of(Arrays.asList(array.getValues()).reversed().toArray()));
+        registry.define("trim_array(anyarray,int4):anyarray", (Row array, Long count) -> {
+            if (count < 0 || count > array.getWidth()) {
+                throw new SqlException(
+                        SqlState.ARRAY_SUBSCRIPT_ERROR,
+                        "number of elements to trim must be between 0 and " + array.getWidth());
+            }
+            return array.slice(0, (int) (array.getWidth() - count));
+        });
+    }
+
+    /** The result shares one {@code replacement}, but its text or encoding repeats it. */
+    private static Row replaceElements(Row array, @Nullable Object target, @Nullable Object replacement) {
+        int[] indexes = findIndexes(array, target).toArray();
+        ValueMeter.reserveElements(array.getWidth(), indexes.length * Row.estimateValueBytes(replacement));
+        @Nullable Object[] elements = array.getValues().clone();
+        for (int index : indexes) {
+            elements[index] = replacement;
+        }
+        return Row.of(elements);
     }
 
     /** Splits lazily, and into characters if {@code delimiter} is null. */
@@ -109,10 +154,11 @@ final class ArrayFunctions {
     }
 
     private static int findIndex(Row array, @Nullable Object element) {
-        return IntStream.range(0, array.getWidth())
-                .filter(index -> Values.compare(array.get(index), element) == 0)
-                .findFirst()
-                .orElse(-1);
+        return findIndexes(array, element).findFirst().orElse(-1);
+    }
+
+    private static IntStream findIndexes(Row array, @Nullable Object element) {
+        return IntStream.range(0, array.getWidth()).filter(index -> Values.compare(array.get(index), element) == 0);
     }
 
     private static boolean containsAll(Row outer, Row inner) {

@@ -101,11 +101,11 @@ final class DateTimeFunctions {
                 "date",
                 "):timestamp",
                 (day, interval, zone) -> DateTimes.addInterval(DateTimes.toTimestamp(day, 0), interval, zone));
-        defineIntervalAddition(
-                registry,
-                "time",
-                "):time",
-                (time, interval, _) -> DateTimes.toTime(time + interval.micros() % MICROS_PER_DAY));
+        defineIntervalAddition(registry, "time", "):time", (time, interval, _) -> addToTime(time, interval));
+    }
+
+    static long addToTime(long time, Interval interval) {
+        return DateTimes.toTime(time + interval.micros() % MICROS_PER_DAY);
     }
 
     /** {@code declarationSuffix} follows the two operands in each declaration. */

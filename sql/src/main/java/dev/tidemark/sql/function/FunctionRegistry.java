@@ -56,12 +56,15 @@ public final class FunctionRegistry {
         IntegerFunctions.defineAll(registry);
         FloatFunctions.defineAll(registry);
         NumericFunctions.defineAll(registry);
+        BucketFunctions.defineAll(registry);
         StringFunctions.defineAll(registry);
         BinaryFunctions.defineAll(registry);
         PatternFunctions.defineAll(registry);
         TextPrefixes.defineAll(registry);
         DateTimeFunctions.defineAll(registry);
         TemporalBounds.defineAll(registry);
+        PeriodFunctions.defineAll(registry);
+        TextHashes.defineAll(registry);
         JsonFunctions.defineAll(registry);
         ArrayFunctions.defineAll(registry);
         StatisticsFunctions.defineAll(registry);

@@ -91,6 +91,21 @@ public final class Functions {
                 List.of(container, castExpression(index, SqlType.INT4, CastContext.ASSIGNMENT), lowerBound));
     }
 
+    public Expression resolveSlice(Expression container, Expression lower, Expression upper) {
+        if (TypeCategory.getCategory(container.type()) != TypeCategory.ARRAY) {
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, "cannot take a slice of type " + container.type());
+        }
+        if (!container.type().isArray()) {
+            throw SqlException.createUnsupported("a slice of type " + container.type());
+        }
+        return resolveFunction(
+                "$slice",
+                List.of(
+                        container,
+                        castExpression(lower, SqlType.INT4, CastContext.ASSIGNMENT),
+                        castExpression(upper, SqlType.INT4, CastContext.ASSIGNMENT)));
+    }
+
     /** An integer and its text are the same subscript, as they are the same step of a path. */
     private Expression resolveJsonSubscript(Expression container, Expression index) {
         if (!CommonTypes.isImplicit(index.type(), SqlType.INT4)

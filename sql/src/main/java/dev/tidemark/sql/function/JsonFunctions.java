@@ -172,6 +172,7 @@ final class JsonFunctions {
             }
             return createJsonb(new Json.Mapping(Maps.transformValues(texts, JsonText::parseJson)));
         });
+        registry.define("jsonb_pretty(jsonb):text", (Jsonb document) -> JsonText.formatIndented(parseValue(document)));
         registry.define(
                 "jsonb_strip_nulls(jsonb):jsonb",
                 (Object document) -> createJsonb(JsonOperations.stripNulls(parseValue(document))));
@@ -212,11 +213,14 @@ final class JsonFunctions {
     }
 
     private static @Nullable Json extractPath(Arguments arguments) {
-        return findDescendant(
-                arguments.getValue(0),
-                Row.of(IntStream.range(1, arguments.getCount())
-                        .mapToObj(arguments::getText)
-                        .toArray()));
+        return findDescendant(arguments.getValue(0), collectPath(arguments));
+    }
+
+    /** Returns the arguments after the document. */
+    static Row collectPath(Arguments arguments) {
+        return Row.of(IntStream.range(1, arguments.getCount())
+                .mapToObj(arguments::getText)
+                .toArray());
     }
 
     static int countKeysAndValues(Arguments arguments) {

@@ -23,6 +23,17 @@ final class JsonTextFunctions {
         defineAccessors(registry, "->", "int4", (String text, Long index) -> JsonSlices.findChild(text, null, index));
         defineAccessors(registry, "#>", "_text", JsonTextFunctions::findDescendant);
         registry.defineVariadic("to_json(any,#2,$zone):json", arguments -> formatArgument(arguments, 0));
+        registry.defineVariadic("array_to_json(anyarray,$zone):json", arguments -> formatArgument(arguments, 0));
+        registry.defineVariadic("json_extract_path(json,text...):json", JsonTextFunctions::extractPath);
+        registry.defineVariadic(
+                "json_extract_path_text(json,text...):text",
+                arguments -> extractPath(arguments) instanceof String slice ? JsonSlices.unquote(slice) : null);
+        registry.define(
+                "$json_member(json,text):json",
+                (String object, String key) ->
+                        JsonSlices.findChild(object, key, null) instanceof String slice && !slice.equals("null")
+                                ? slice
+                                : null);
         registry.defineNullable(
                 "json_build_array(any...,#2,$zone):json",
                 arguments -> enclose(
@@ -61,6 +72,10 @@ final class JsonTextFunctions {
                 name + ">(json," + keyType + ",#2):text",
                 (String text, K key) ->
                         accessor.apply(text, key) instanceof String slice ? JsonSlices.unquote(slice) : null);
+    }
+
+    private static @Nullable String extractPath(Arguments arguments) {
+        return findDescendant(arguments.getText(0), JsonFunctions.collectPath(arguments));
     }
 
     private static @Nullable String findDescendant(String text, Row path) {

@@ -81,25 +81,8 @@ public final class SetFunctions {
                 arguments -> PatternFunctions.findMatches(
                                 getValue(arguments, 0), getValue(arguments, 1), getValue(arguments, 2))
                         .map(Row::of));
-        defineOverload(
-                "jsonb_array_elements(jsonb):value jsonb",
-                arguments ->
-                        JsonSlices.streamElements(getJsonText(arguments)).map(element -> Row.of(new Jsonb(element))));
-        defineOverload(
-                "jsonb_array_elements_text(jsonb):value text",
-                arguments -> JsonSlices.streamElements(getJsonText(arguments))
-                        .map(element -> Row.of(JsonSlices.unquote(element))));
-        defineOverload(
-                "jsonb_object_keys(jsonb):text",
-                arguments -> JsonSlices.streamMembers(getJsonText(arguments)).map(member -> Row.of(member.getKey())));
-        defineOverload(
-                "jsonb_each(jsonb):key text,value jsonb",
-                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
-                        .map(member -> Row.of(member.getKey(), new Jsonb(member.getValue()))));
-        defineOverload(
-                "jsonb_each_text(jsonb):key text,value text",
-                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
-                        .map(member -> Row.of(member.getKey(), JsonSlices.unquote(member.getValue()))));
+        defineJsonOverloads("jsonb", Jsonb::new);
+        defineJsonOverloads("json", slice -> slice);
     }
 
     private SetFunctions() {}
@@ -159,6 +142,44 @@ public final class SetFunctions {
                         : body.apply(arguments).iterator());
     }
 
+    /** {@code wrapper} makes a value of {@code type} from a slice of one. */
+    private static void defineJsonOverloads(String type, Function<String, Object> wrapper) {
+        defineOverload(
+                "%1$s_array_elements(%1$s):value %1$s".formatted(type),
+                arguments -> JsonSlices.streamElements(getJsonText(arguments))
+                        .map(element -> Row.of(wrapper.apply(element))));
+        defineOverload(
+                "%1$s_array_elements_text(%1$s):value text".formatted(type),
+                arguments -> JsonSlices.streamElements(getJsonText(arguments))
+                        .map(element -> Row.of(JsonSlices.unquote(element))));
+        defineOverload(
+                "%1$s_object_keys(%1$s):text".formatted(type),
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments)).map(member -> Row.of(member.getKey())));
+        defineOverload(
+                "%1$s_each(%1$s):key text,value %1$s".formatted(type),
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
+                        .map(member -> Row.of(member.getKey(), wrapper.apply(member.getValue()))));
+        defineOverload(
+                "%1$s_each_text(%1$s):key text,value text".formatted(type),
+                arguments -> JsonSlices.streamMembers(getJsonText(arguments))
+                        .map(member -> Row.of(member.getKey(), JsonSlices.unquote(member.getValue()))));
+        // These return the objects, from which the binder extracts the declared columns.
+        OVERLOADS.addOverload(
+                "$%1$s_to_record(%1$s):%1$s".formatted(type),
+                arguments -> Iterators.singletonIterator(Row.of(wrapper.apply(arguments.get(0) == null ? "{}" : checkObject(getJsonText(arguments))))));
+        defineOverload(
+                "$%1$s_to_recordset(%1$s):%1$s".formatted(type),
+                arguments -> JsonSlices.streamElements(getJsonText(arguments))
+                        .map(element -> Row.of(wrapper.apply(checkObject(element)))));
+    }
+
+    private static String checkObject(String text) {
+        if (!text.stripLeading().startsWith("{")) {
+            throw ValueErrors.createInvalidArgument("only a JSON object can become a record");
+        }
+        return text;
+    }
+
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     private static <T> T getValue(Row arguments, int index) {
         return (T) Objects.requireNonNull(arguments.get(index));
@@ -166,7 +187,7 @@ public final class SetFunctions {
 
     /** The text of a {@code jsonb} value is canonical, and so is each slice of it. */
     private static String getJsonText(Row arguments) {
-        return SetFunctions.<Jsonb>getValue(arguments, 0).getText();
+        return arguments.get(0) instanceof Jsonb document ? document.getText() : getValue(arguments, 0);
     }
 
     private static Stream<Row> expandArray(Row array) {

@@ -38,6 +38,7 @@ import dev.tidemark.sql.parser.SqlParser.QualifiedNameContext;
 import dev.tidemark.sql.parser.SqlParser.QuantifierContext;
 import dev.tidemark.sql.parser.SqlParser.RowContext;
 import dev.tidemark.sql.parser.SqlParser.ScalarSubqueryContext;
+import dev.tidemark.sql.parser.SqlParser.SliceContext;
 import dev.tidemark.sql.parser.SqlParser.SubqueryContext;
 import dev.tidemark.sql.parser.SqlParser.SubscriptContext;
 import dev.tidemark.sql.parser.SqlParser.SubstringContext;
@@ -204,8 +205,9 @@ final class ExpressionBuilder {
             case BinaryContext binary ->
                 buildBinary(getSymbol(binary.operator), buildOperand(binary.left), binary.right, binary.operator);
             case PrefixContext prefix -> buildPrefix(prefix);
+            case ParenthesizedContext list when list.otherPeriod != null -> buildOverlaps(list);
             case ParenthesizedContext list -> {
-                List<ExpressionNode> elements = buildList(list.expressionList());
+                List<ExpressionNode> elements = buildList(list.expressionList(0));
                 yield elements.size() == 1 ? elements.getFirst() : new ExpressionNode.RowConstructor(elements);
             }
             case RowContext row -> new ExpressionNode.RowConstructor(buildList(row.expressionList()));
@@ -233,7 +235,10 @@ final class ExpressionBuilder {
                         "syntax error", subscript.expression().getStart());
             case SubscriptContext subscript ->
                 new ExpressionNode.Subscript(
-                        buildOperand(subscript.operand()), buildExpression(subscript.expression()));
+                        buildContainer(subscript.operand()), buildExpression(subscript.expression()));
+            case SliceContext slice ->
+                new ExpressionNode.Slice(
+                        buildContainer(slice.operand()), buildOptional(slice.lower), buildOptional(slice.upper));
             case CaseContext choice ->
                 new ExpressionNode.Case(
                         buildOptional(choice.subject),
@@ -246,6 +251,25 @@ final class ExpressionBuilder {
             }
             default -> buildKeywordCall(context);
         };
+    }
+
+    /** Without parentheses, a subscript after a slice selects from a second dimension. */
+    private ExpressionNode buildContainer(OperandContext context) {
+        if (context instanceof SliceContext) {
+            throw SqlException.createUnsupported("a multidimensional array");
+        }
+        return buildOperand(context);
+    }
+
+    private ExpressionNode buildOverlaps(ParenthesizedContext context) {
+        List<ExpressionNode> endpoints = new ArrayList<>();
+        for (ExpressionListContext period : context.expressionList()) {
+            if (period.expression().size() != 2) {
+                throw Tokens.createSyntaxError("each side of OVERLAPS must have two values", period.getStart());
+            }
+            endpoints.addAll(buildList(period));
+        }
+        return createCall("overlaps", context, endpoints.toArray(new ExpressionNode[0]));
     }
 
     /** Builds the functions whose arguments the standard separates by keywords. */

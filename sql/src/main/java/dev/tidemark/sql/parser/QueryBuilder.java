@@ -289,20 +289,37 @@ final class QueryBuilder {
             case TableSourceContext table -> new FromNode.Table(noteRelation(table.qualifiedName()), alias);
             case QuerySourceContext query ->
                 new FromNode.Derived(buildQuery(query.subquery().query()), query.LATERAL() != null, alias);
-            case FunctionSourceContext call
-            when call.columnDefinitionList() != null ->
-                throw SqlException.createUnsupported("a column definition list");
-            case FunctionSourceContext call ->
-                new FromNode.TableFunction(
-                        Tokens.getFunctionName(call.functionName()),
-                        expressions.buildList(call.expressionList()),
-                        call.ORDINALITY() != null,
-                        alias);
+            case FunctionSourceContext call when call.columnDefinitionList() != null -> buildRecordFunction(call);
+            case FunctionSourceContext call -> buildTableFunction(call, alias);
             default -> {
                 FromNode input = buildFromItem(((NestedSourceContext) context).fromItem());
                 yield alias == null ? input : new FromNode.Aliased(input, alias);
             }
         };
+    }
+
+    private FromNode.TableFunction buildTableFunction(FunctionSourceContext call, FromNode.@Nullable Alias alias) {
+        return new FromNode.TableFunction(
+                Tokens.getFunctionName(call.functionName()),
+                expressions.buildList(call.expressionList()),
+                call.ORDINALITY() != null,
+                alias);
+    }
+
+    private FromNode buildRecordFunction(FunctionSourceContext call) {
+        QualifiedName name = Tokens.getFunctionName(call.functionName());
+        if (!name.canResolveIn(QualifiedName.CATALOG_SCHEMA) || !name.name().matches("jsonb?_to_record(set)?")) {
+            throw SqlException.createUnsupported("a column definition list for " + name);
+        }
+        SqlParser.ColumnDefinitionListContext columns = call.columnDefinitionList();
+        FromNode.Alias alias = new FromNode.Alias(
+                columns.relation == null
+                        ? name.name()
+                        : Tokens.getName(columns.relation),
+                columns.names.stream().map(Tokens::getName).toList());
+        return new FromNode.RecordFunction(
+                buildTableFunction(call, alias),
+                columns.typeName().stream().map(TypeBuilder::buildType).toList());
     }
 
     private QualifiedName noteRelation(QualifiedNameContext context) {

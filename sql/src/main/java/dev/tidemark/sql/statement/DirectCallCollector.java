@@ -115,6 +115,7 @@ final class DirectCallCollector {
     private void visitFromItem(FromNode item) {
         switch (item) {
             case FromNode.TableFunction call -> calls.add(call);
+            case FromNode.RecordFunction _ -> {}
             case FromNode.Derived derived -> visitQuery(derived.query());
             case FromNode.Aliased aliased -> visitFromItem(aliased.input());
             case FromNode.Join join -> {

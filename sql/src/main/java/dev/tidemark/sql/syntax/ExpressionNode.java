@@ -55,6 +55,12 @@ public sealed interface ExpressionNode {
 
     record Subscript(ExpressionNode container, ExpressionNode index) implements ExpressionNode {}
 
+    /** A null bound is the start or end of the array. */
+    record Slice(
+            ExpressionNode container,
+            @Nullable ExpressionNode lower,
+            @Nullable ExpressionNode upper) implements ExpressionNode {}
+
     record Cast(ExpressionNode operand, SqlType type) implements ExpressionNode {}
 
     /** A COLLATE clause. It changes no value, but makes a name or number in a sort or group key an expression over the input. */

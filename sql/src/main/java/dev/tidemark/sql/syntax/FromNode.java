@@ -1,5 +1,6 @@
 package dev.tidemark.sql.syntax;
 
+import dev.tidemark.core.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public sealed interface FromNode {
             List<ExpressionNode> arguments,
             boolean withOrdinality,
             @Nullable Alias alias) implements FromNode {}
+
+    /** A call of {@code jsonb_to_recordset} or a sibling, whose {@code call} has an alias with a name for each of {@code columnTypes}. */
+    record RecordFunction(TableFunction call, List<SqlType> columnTypes) implements FromNode {}
 
     /** A cross join is an inner join with no condition. */
     record Join(

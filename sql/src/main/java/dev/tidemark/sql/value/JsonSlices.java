@@ -48,7 +48,7 @@ public final class JsonSlices {
         try {
             JsonParser parser = JsonText.FACTORY.createParser(text);
             if (parser.nextToken() != start) {
-                throw ValueErrors.createInvalidArgument("the jsonb value is not " + typeName);
+                throw ValueErrors.createInvalidArgument("the JSON value is not " + typeName);
             }
             return Stream.iterate(readChild(parser, text), Objects::nonNull, _ -> readChild(parser, text));
         } catch (IOException e) {

@@ -128,6 +128,39 @@ public final class JsonText {
         return text.toString();
     }
 
+    /** Returns the layout of {@code jsonb_pretty}, which starts a line for each element, member and closing bracket. */
+    public static String formatIndented(Json json) {
+        StringBuilder text = new StringBuilder();
+        appendIndented(text, json, "\n");
+        return text.toString();
+    }
+
+    private static void appendIndented(StringBuilder text, Json json, String lineStart) {
+        Texts.checkLength(text.length());
+        String childLineStart = lineStart + "    ";
+        String separator = "";
+        switch (json) {
+            case Json.Scalar _ -> appendValue(text, json, 1);
+            case Json.Array array -> {
+                text.append('[');
+                for (Json element : array.elements()) {
+                    appendIndented(text.append(separator).append(childLineStart), element, childLineStart);
+                    separator = ",";
+                }
+                text.append(lineStart).append(']');
+            }
+            case Json.Mapping mapping -> {
+                text.append('{');
+                for (Map.Entry<String, Json> member : mapping.members().entrySet()) {
+                    appendString(text.append(separator).append(childLineStart), member.getKey());
+                    appendIndented(text.append(": "), member.getValue(), childLineStart);
+                    separator = ",";
+                }
+                text.append(lineStart).append('}');
+            }
+        }
+    }
+
     /** Returns a string without its quotes, SQL NULL for a JSON null, and any other value as JSON. */
     public static @Nullable String formatUnquoted(Json json) {
         if (json instanceof Json.Scalar scalar && (scalar.value() == null || scalar.value() instanceof String)) {

@@ -96,7 +96,7 @@ class StatementParserTest {
             SELECT (WITH d AS (DELETE FROM t) SELECT 1)              | data-modifying
             SELECT * FROM t TABLESAMPLE system (1)                   | TABLESAMPLE
             SELECT a INTO u FROM t                                   | SELECT INTO
-            SELECT a[1:2] FROM t                                     | array slice
+            SELECT a[1:2][1] FROM t                                  | multidimensional array
             SELECT 1 FETCH FIRST 1 ROW WITH TIES                     | WITH TIES
             CREATE TABLE t (a int REFERENCES u MATCH FULL)           | MATCH FULL
             CREATE TABLE t (a int REFERENCES u ON DELETE SET DEFAULT) | foreign key
@@ -112,8 +112,8 @@ class StatementParserTest {
             CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ $$      | FUNCTION
             SELECT interval '1-2' year to month                      | range of fields
             CREATE TABLE t (a interval day)                          | range of fields
-            SELECT (a, b) OVERLAPS (c, d) FROM t                     | OVERLAPS
-            SELECT * FROM t WHERE (a, b) OVERLAPS (c, d)             | OVERLAPS
+            SELECT ROW(a, b) OVERLAPS (c, d) FROM t                  | OVERLAPS
+            SELECT * FROM t WHERE (a, b) OVERLAPS ROW(c, d)          | OVERLAPS
             SELECT * FROM f('x') AS r (a int, b text)                | column definition list
             SELECT * FROM f(1) r (a varchar(3))                      | column definition list
             SELECT * FROM f(1) AS r ("A" double precision)           | column definition list

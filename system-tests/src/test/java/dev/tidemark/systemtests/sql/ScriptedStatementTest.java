@@ -59,7 +59,9 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "select-lists.sql, false",
         "select-lists.sql, true",
         "source-rows.sql, false",
-        "distant-dates.sql, false"
+        "distant-dates.sql, false",
+        "periods-arrays-and-json.sql, false",
+        "periods-arrays-and-json.sql, true"
     })
     void agreesWithPostgres(String scriptName, boolean usesSimpleQueries) throws IOException, SQLException {
         SoftAssertions differences = new SoftAssertions();

@@ -5,8 +5,8 @@ SELECT array_position(ARRAY[1,2,1], 1, 2)
 SELECT array_agg(ARRAY[1])
 SELECT generate_subscripts(ARRAY[1,2], 1, true)
 SELECT array_dims(ARRAY[1])
-SELECT trim_array(ARRAY[1], 1)
-SELECT array_reverse(ARRAY[1])
+SELECT array_sample(ARRAY[1], 1)
+SELECT (ARRAY[1])[1:1][1]
 SELECT generate_series(timestamptz '2024-03-09', '2024-03-11', '1 day', 'America/New_York')
 SELECT 'a'::char(3) LIKE ANY(ARRAY['a'])
 SELECT format('%*s', 3, 'a')
@@ -75,7 +75,7 @@ SELECT uuidv7('1 day') IS NULL
 SELECT regr_slope(1, 1)
 SELECT max(ROW(1))
 SELECT pg_column_size(1) > 0
-SELECT hashtext('a')
+SELECT * FROM jsonb_to_record('{}') AS r (tags text[])
 SELECT pg_input_is_valid('a', 'int')
 SELECT 'a' @@ 'a'
 SELECT '5'::interval minute
@@ -191,9 +191,9 @@ SELECT jsonb_strip_nulls('[null,{"a":null}]', true)
 SELECT '{}'::jsonb @? '$'
 SELECT '{}'::jsonb @@ '$'
 SELECT jsonb_object('{a,1}')
-SELECT json_object_keys('{}')
+SELECT json_object('a': 1)
 SELECT json_strip_nulls('{}')
-SELECT json_array_elements_text('[]')
+SELECT width_bucket(1, ARRAY[1])
 SELECT jsonb_set_lax('{}', '{a}', NULL)
 CREATE VIEW relation_names AS SELECT oid::regclass::text FROM pg_class
 CREATE VIEW existing_name AS SELECT to_regclass('t')
