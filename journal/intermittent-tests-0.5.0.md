@@ -20,3 +20,8 @@ The trace also showed writes resuming for 0.4 s during the test's set-up, becaus
 
 The test kills a gateway while its consumer ends a stream. If the reset arrives after the last read, pgJDBC's `close` fails to send Terminate, and reports that with an empty SQLSTATE.
 The test accepts only lost connections and busy slots. Its consumer now reports that `IOException` as 08006. The product is unchanged.
+
+## `StaleCommitTest`: `cluster status` called a running node unreachable
+
+This failed once at a load average of 130. The command's first call has a timeout of 2.5 s, which includes loading its own networking code. A longer timeout would still end at the
+handshake's 3 s. The first query now asks the nodes that have not answered once more, so a node that hangs delays the command by 5 s instead of 2.5.

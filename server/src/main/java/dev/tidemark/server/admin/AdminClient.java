@@ -58,7 +58,7 @@ public final class AdminClient implements AutoCloseable {
     private final Supplier<NodeConfig> config;
     private final ScheduledExecutorService leaseRenewals = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
-    private volatile long nodeTimeoutMillis = FIRST_CALL_TIMEOUT_MILLIS;
+    private volatile boolean hasCalledNodes;
 
     /** {@code config} loads that of any node. It is called again to find the leader, because its seeds may change. */
     public AdminClient(Supplier<NodeConfig> config) {
@@ -74,14 +74,20 @@ public final class AdminClient implements AutoCloseable {
     /** Calls all {@code targets} at once, and returns the responses of those that answer promptly. */
     <Q, R> Map<NodeAddress, R> queryNodes(List<NodeAddress> targets, Endpoint<Q, R> endpoint, Q request) {
         Map<NodeAddress, R> responses = new ConcurrentHashMap<>();
-        targets.stream()
-                .map(target -> transport
-                        .call(target, endpoint, request, nodeTimeoutMillis)
-                        .thenAccept(response -> responses.put(target, response))
-                        .exceptionally(unreachable -> null))
-                .toList()
-                .forEach(CompletableFuture::join);
-        nodeTimeoutMillis = NODE_TIMEOUT_MILLIS;
+        // On a busy machine, loading the code can take the whole timeout of the first call.
+        int roundCount = hasCalledNodes ? 1 : 2;
+        long timeoutMillis = hasCalledNodes ? NODE_TIMEOUT_MILLIS : FIRST_CALL_TIMEOUT_MILLIS;
+        for (int round = 0; round < roundCount; round++) {
+            targets.stream()
+                    .filter(target -> !responses.containsKey(target))
+                    .map(target -> transport
+                            .call(target, endpoint, request, timeoutMillis)
+                            .thenAccept(response -> responses.put(target, response))
+                            .exceptionally(unreachable -> null))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        hasCalledNodes = true;
         return responses;
     }
 

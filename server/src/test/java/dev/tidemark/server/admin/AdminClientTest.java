@@ -1,0 +1,39 @@
+package dev.tidemark.server.admin;
+
+import dev.tidemark.server.config.NodeConfig;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.List;
+import dev.tidemark.transport.NodeAddress;
+import dev.tidemark.transport.Lane;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.tidemark.transport.Endpoint;
+import org.junit.jupiter.api.io.TempDir;
+import dev.tidemark.transport.NettyTransport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.server.config.TestSettings;
+import dev.tidemark.transport.UnusedPorts;
+
+class AdminClientTest {
+    private static final Endpoint<Long, Long> ECHO = Endpoint.of("echo", Lane.INTERACTIVE, Long.class, Long.class);
+
+    @Test
+    void firstQueryOutlastsOneTimeout(@TempDir Path directory) throws IOException {
+        NodeConfig config = NodeConfig.parse(TestSettings.create(directory));
+        NodeAddress address = new NodeAddress("127.0.0.1", UnusedPorts.allocateRange(1));
+        AtomicInteger callCount = new AtomicInteger();
+        try (NettyTransport node = config.createTransport(address, 1);
+                AdminClient client = new AdminClient(() -> config)) {
+            node.listen(address.host());
+            node.register(ECHO, value -> callCount.incrementAndGet() == 2 ? new CompletableFuture<>() : CompletableFuture.completedFuture(value));
+            // This loads the code, so that only the call that gets no response times out.
+            client.callNode(address, ECHO, 0L);
+
+            assertThat(client.queryNodes(List.of(address), ECHO, 7L)).isEqualTo(Map.of(address, 7L));
+        }
+    }
+}
