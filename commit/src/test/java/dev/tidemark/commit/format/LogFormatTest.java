@@ -70,6 +70,12 @@ class LogFormatTest {
             assertThat(view.writeNewKey(key, new int[] {column})).isTrue();
             assertThat(Bytes.wrap(key.toByteArray())).isEqualTo(KeyCodec.encode(row.get(column)));
             assertThat(view.getNewRowLength()).isEqualTo(row.getEncoded().length);
+            if (change.oldRow() instanceof Row oldRow
+                    && column < oldRow.getWidth()
+                    && view.keepsColumns(new int[] {column})) {
+                assertThat(Row.of(row.get(column)).getEncoded())
+                        .isEqualTo(Row.of(oldRow.get(column)).getEncoded());
+            }
         }
     }
 
@@ -88,6 +94,8 @@ class LogFormatTest {
         ByteWriter writer = new ByteWriter(1);
         EncodedChange.write(writer, UPDATE);
         assertThat(writer.getLength()).isEqualTo(21);
+        assertThat(encodeChange(UPDATE).keepsColumns(new int[] {0, 1})).isTrue();
+        assertThat(encodeChange(UPDATE).keepsColumns(new int[] {0, 2})).isFalse();
 
         Row withRowId = Row.of("north", 2L, 123_456_789L);
         writer.reset();

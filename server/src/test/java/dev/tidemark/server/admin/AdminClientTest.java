@@ -1,22 +1,22 @@
 package dev.tidemark.server.admin;
 
-import dev.tidemark.server.config.NodeConfig;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import dev.tidemark.transport.NodeAddress;
-import dev.tidemark.transport.Lane;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.tidemark.transport.Endpoint;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tidemark.transport.NettyTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.config.TestSettings;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.NettyTransport;
+import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.UnusedPorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AdminClientTest {
     private static final Endpoint<Long, Long> ECHO = Endpoint.of("echo", Lane.INTERACTIVE, Long.class, Long.class);
@@ -29,7 +29,11 @@ class AdminClientTest {
         try (NettyTransport node = config.createTransport(address, 1);
                 AdminClient client = new AdminClient(() -> config)) {
             node.listen(address.host());
-            node.register(ECHO, value -> callCount.incrementAndGet() == 2 ? new CompletableFuture<>() : CompletableFuture.completedFuture(value));
+            node.register(
+                    ECHO,
+                    value -> callCount.incrementAndGet() == 2
+                            ? new CompletableFuture<>()
+                            : CompletableFuture.completedFuture(value));
             // This loads the code, so that only the call that gets no response times out.
             client.callNode(address, ECHO, 0L);
 

@@ -105,7 +105,8 @@ final class TableFunctionBinder {
                         names.stream(), node.columnTypes().stream(), (name, type) -> extractMember(object, name, type))
                 .toList();
         Projection projection = planning.materialize(rows, values);
-        return new FromBinder.Source(projection.relation(), FromBinder.createFields(function.name().name(), names, projection.columns()));
+        return new FromBinder.Source(
+                projection.relation(), FromBinder.createFields(function.name().name(), names, projection.columns()));
     }
 
     private Expression extractMember(Expression object, String name, SqlType type) {

@@ -166,7 +166,8 @@ public final class SetFunctions {
         // These return the objects, from which the binder extracts the declared columns.
         OVERLOADS.addOverload(
                 "$%1$s_to_record(%1$s):%1$s".formatted(type),
-                arguments -> Iterators.singletonIterator(Row.of(wrapper.apply(arguments.get(0) == null ? "{}" : checkObject(getJsonText(arguments))))));
+                arguments -> Iterators.singletonIterator(
+                        Row.of(wrapper.apply(arguments.get(0) == null ? "{}" : checkObject(getJsonText(arguments))))));
         defineOverload(
                 "$%1$s_to_recordset(%1$s):%1$s".formatted(type),
                 arguments -> JsonSlices.streamElements(getJsonText(arguments))

@@ -313,9 +313,7 @@ final class QueryBuilder {
         }
         SqlParser.ColumnDefinitionListContext columns = call.columnDefinitionList();
         FromNode.Alias alias = new FromNode.Alias(
-                columns.relation == null
-                        ? name.name()
-                        : Tokens.getName(columns.relation),
+                columns.relation == null ? name.name() : Tokens.getName(columns.relation),
                 columns.names.stream().map(Tokens::getName).toList());
         return new FromNode.RecordFunction(
                 buildTableFunction(call, alias),
