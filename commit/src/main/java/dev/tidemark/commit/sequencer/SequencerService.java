@@ -199,7 +199,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         }
         Epoch leading = epoch;
         if (leading != null && request instanceof CommitRequest commit) {
-            warmUp.offerSample(commit, getState().topology(), leading.sequencer());
+            warmUp.offerSample(commit, getState(), leading.sequencer());
         }
         CompletableFuture<SequencerResponse> recipient = new CompletableFuture<>();
         int count = unansweredCount.incrementAndGet();

@@ -18,7 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the sequencer's code loaded and compiled on the log's followers, because a new leader that first interprets it serves slowly for
  * most of a second. The leader sends them a sample of its commit requests. They order each in a sequencer of its own, whose entries are discarded.
+ *
+ * <p>Every replica, the leader too, also orders its first samples as stages, on another thread. Loading that code during the commit of the
+ * first sweep would delay all other commits by about 20 ms. See journal/first-sweep.md.
  */
 final class StandbyWarmUp {
     /** The response says whether the follower has ordered enough samples. */
@@ -43,13 +51,9 @@ final class StandbyWarmUp {
     private static final long COLD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long WARM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
-    private static final int MAX_COPY_COUNT = 40;
-    private static final int FOLDED_COPY_COUNT = 10;
-    private static final int MAX_COPIED_BYTES = 128 << 10;
-    private static final long TAIL_BYTES = 256 << 10;
 
-    /** The tail starts this long before a sample's read, so that it covers the time of its request id. */
-    private static final long TAIL_LEAD_MICROS = 1_000_000;
+    /** After this many, the code that commits a stage is compiled. */
+    private static final int STAGED_SAMPLE_COUNT = 500;
 
     private final int shardCount;
     private final Transport transport;
@@ -57,6 +61,17 @@ final class StandbyWarmUp {
     private final SequencerMetrics unexportedMetrics = SequencerMetrics.register(new SimpleMeterRegistry());
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicReference<@Nullable CommitRequest> pendingSample = new AtomicReference<>();
+    private final AtomicInteger stagedSampleCount = new AtomicInteger();
+
+    /** Its thread ends when it is idle, so it needs no shutdown. */
+    private final Executor stageExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("sequencer-warm-up").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     StandbyWarmUp(int shardCount, Transport transport, MeterRegistry registry) {
         this.shardCount = shardCount;
@@ -74,7 +89,7 @@ final class StandbyWarmUp {
     }
 
     /** Sends {@code request} to the followers if a sample is due. Any thread of the leader may call this. */
-    void offerSample(CommitRequest request, Topology topology, Sequencer sequencer) {
+    void offerSample(CommitRequest request, ClusterState state, Sequencer sequencer) {
         long dueNanos = nextSampleNanos.get();
         long nowNanos = System.nanoTime();
         if (nowNanos - dueNanos < 0
@@ -84,9 +99,9 @@ final class StandbyWarmUp {
                 || !nextSampleNanos.compareAndSet(dueNanos, nowNanos + WARM_INTERVAL_NANOS)) {
             return;
         }
-        CommitRequest sample =
-                copyRequest(request, request.readTimestamp(), collectPlans(request, sequencer), request.transactions());
-        for (Topology.Node node : topology.listNodes(Topology.Role.LOG)) {
+        CommitRequest sample = SampleReplay.createSample(request, collectPlans(request, sequencer));
+        offerStagedSample(sample, state);
+        for (Topology.Node node : state.topology().listNodes(Topology.Role.LOG)) {
             if (!node.address().equals(transport.getLocalAddress())) {
                 transport
                         .call(node.address(), ENDPOINT, sample, CALL_TIMEOUT_MILLIS)
@@ -104,62 +119,29 @@ final class StandbyWarmUp {
     void orderPendingSample(ClusterState state) {
         CommitRequest sample = pendingSample.getAndSet(null);
         if (sample != null && state.topology().getPartitionCount() > 0) {
-            try {
-                orderSample(sample, state, shardCount, unexportedMetrics);
-            } catch (RuntimeException | StackOverflowError e) {
-                // No state depends on a sample, and one request must not be able to stop all followers.
-                LOGGER.warn("cannot order a sample of the leader's commit requests", e);
-            }
+            replaySample(sample, state, SampleReplay::orderCopies);
+            offerStagedSample(sample, state);
             sampleCounter.increment();
         }
     }
 
-    /**
-     * Orders {@code sample}, and then copies of it: some that conflict with its changes, and more that read after them. One execution per sample would
-     * never reach the optimizing compiler.
-     */
-    static void orderSample(CommitRequest sample, ClusterState state, int shardCount, SequencerMetrics metrics) {
-        Sequencer sequencer = new Sequencer(
-                state.applyEntry(Math.max(0, sample.readTimestamp() - TAIL_LEAD_MICROS), Bytes.EMPTY),
-                sample.readTimestamp(),
-                new Sequencer.Resources(
-                        new SequencerOptions(TAIL_BYTES, 1).withForcedShards(shardCount), ShardRunner.INLINE),
-                SequencerClock.SYSTEM,
-                metrics);
-        Submission first = new Submission(sample, new CompletableFuture<>(), shardCount);
-        // The shards fold the repeated request too, and roll it back.
-        sequencer.submitRequests(Collections.nCopies(Math.min(shardCount, 2), first));
-        int copyCount = Math.clamp(MAX_COPIED_BYTES / (first.getChangeBytes() + 1), 1, MAX_COPY_COUNT);
-        boolean foldsByRow = sample.statements().stream().allMatch(statement -> statement.selection() != null);
-        for (int number = 1; number <= copyCount; number++) {
-            boolean conflicts = number <= (foldsByRow ? FOLDED_COPY_COUNT : 1);
-            CommitRequest copy = copyRequest(
-                    sample,
-                    conflicts ? sample.readTimestamp() : sequencer.getLastTimestamp(),
-                    Map.of(),
-                    renameTransactions(sample, number));
-            Submission submission = new Submission(copy, new CompletableFuture<>(), number % 2 == 0 ? 1 : shardCount);
-            sequencer.submitRequests(List.of(submission));
-            sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
-        }
-        for (Batch batch = sequencer.pollBatch(); batch != null; batch = sequencer.pollBatch()) {
-            batch.assembleEntry();
-            batch.completeRequests(new AppendResult.Committed());
+    /** Starts to order {@code sample} as a stage, unless that is no longer needed or the previous one is still running. */
+    private void offerStagedSample(CommitRequest sample, ClusterState state) {
+        if (stagedSampleCount.get() < STAGED_SAMPLE_COUNT && SampleReplay.isStageable(sample)) {
+            stageExecutor.execute(() -> {
+                stagedSampleCount.incrementAndGet();
+                replaySample(sample, state, SampleReplay::orderAsStage);
+            });
         }
     }
 
-    /** Returns the transactions of {@code sample} with ids that the sequencer takes for others. */
-    private static List<CommitRequest.TransactionEnd> renameTransactions(CommitRequest sample, int number) {
-        return sample.transactions().stream()
-                .map(end -> new CommitRequest.TransactionEnd(
-                        end.endIndex(),
-                        end.commitPoint(),
-                        end.idHash() + number,
-                        end.idTime(),
-                        end.firstId(),
-                        end.signature(),
-                        end.skipsProbe()))
-                .toList();
+    private void replaySample(CommitRequest sample, ClusterState state, Consumer<SampleReplay> action) {
+        try {
+            action.accept(new SampleReplay(sample, state, shardCount, unexportedMetrics));
+        } catch (RuntimeException | StackOverflowError e) {
+            // No state depends on a sample, and one request must not be able to stop all followers.
+            LOGGER.warn("cannot order a sample of the leader's commit requests", e);
+        }
     }
 
     private static long measureChanges(CommitRequest request) {
@@ -178,25 +160,5 @@ final class StandbyWarmUp {
             }
         }
         return plans;
-    }
-
-    private static CommitRequest copyRequest(
-            CommitRequest request,
-            long readTimestamp,
-            Map<PlanDigest, Bytes> plans,
-            List<CommitRequest.TransactionEnd> transactions) {
-        return new CommitRequest(
-                readTimestamp,
-                request.catalogVersion(),
-                request.arrivalTimestamp(),
-                request.reads(),
-                request.statements(),
-                plans,
-                request.error(),
-                transactions,
-                null,
-                null,
-                null,
-                null);
     }
 }

@@ -15,7 +15,7 @@ class StandbyWarmUpTest {
         log.submit(sample);
         SequencerMetrics metrics = SequencerMetrics.register(new SimpleMeterRegistry());
 
-        StandbyWarmUp.orderSample(sample, log.getState(), 1, metrics);
+        new SampleReplay(sample, log.getState(), 1, metrics).orderCopies();
 
         // The sample, and all its 40 copies but the one that conflicts.
         assertThat(metrics.transactions().count()).isEqualTo(40);
