@@ -88,17 +88,24 @@ final class SampleReplay {
         sequencer.submitRequest(sample, new CompletableFuture<>());
         sequencer.submitRequest(new SequencerRequest.OpenStage(0), new CompletableFuture<>());
         long stageId = sequencer.getLastTimestamp();
+        Selection.ByKey selection = (Selection.ByKey)
+                Objects.requireNonNull(sample.statements().getFirst().selection());
+        sequencer.submitRequest(
+                new SequencerRequest.ClaimRows(stageId, selection.tableId(), sample.readTimestamp(), Bytes.EMPTY),
+                new CompletableFuture<>());
         while (copyCount < FOLDED_COPY_COUNT) {
             orderCopy(sample.readTimestamp());
         }
-        sequencer.submitRequest(createStagedRequest(stageId), new CompletableFuture<>());
+        // With an empty slice the request passes through the queue of folds, like the commits that follow a large fold.
+        sequencer.resumeCommits(0);
+        sequencer.submitRequest(createStagedRequest(stageId, selection), new CompletableFuture<>());
+        sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);
         orderCopy(sample.readTimestamp());
         assembleEntries();
     }
 
-    private CommitRequest createStagedRequest(long stageId) {
+    private CommitRequest createStagedRequest(long stageId, Selection.ByKey selection) {
         StatementRequest statement = sample.statements().getFirst();
-        Selection.ByKey selection = (Selection.ByKey) Objects.requireNonNull(statement.selection());
         Effect effect = new Effect(
                 List.of(), Objects.requireNonNull(statement.effect()).decode().output());
         return new CommitRequest(
