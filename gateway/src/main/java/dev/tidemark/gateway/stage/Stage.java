@@ -65,8 +65,11 @@ public final class Stage {
     /** With more keys staged since a validation, the next one checks the whole stage. */
     private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
 
-    /** Workers sort this much within a few milliseconds of the commit. */
+    /** Up to this size, a preparation would delay the stage by more than its commit delays the workers. */
     private static final int MAX_UNPREPARED_CHUNK_COUNT = 4;
+
+    /** A stage that has been prepared is large, so a further round trip is cheap. It leaves only a chunk divided by this to its commit. */
+    private static final int UNPREPARED_REST_DIVISOR = 8;
 
     /** References are sent once they stand for this many chunks. */
     private static final int REFERENCED_CHUNKS_PER_REQUEST = 4;
@@ -116,6 +119,7 @@ public final class Stage {
     private long unpreparedBytes;
     private long nextSendNanos;
     private boolean inSecondPart;
+    private boolean isPrepared;
     private int byteWeight = 1;
     private long peakBufferedBytes;
     private long pendingBytes;
@@ -279,11 +283,16 @@ public final class Stage {
         StagePreparation preparation = startPreparation(true);
         awaitFirstReplicas(source, unverifiedPartitions);
         unverifiedPartitions.clear();
-        unpreparedBytes = 0;
+        markPrepared();
         if (!preparation.awaitWorkers(cancellation.get())) {
             // Its timeout has counted from before the first replica was ready.
             startPreparation(true).awaitWorkers(cancellation.get());
         }
+    }
+
+    private void markPrepared() {
+        unpreparedBytes = 0;
+        isPrepared = true;
     }
 
     private StagePreparation startPreparation(boolean includesPartialBatches) {
@@ -357,14 +366,19 @@ public final class Stage {
         return null;
     }
 
-    /** Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers. */
-    public void prepareCommit() {
-        flushChunks();
-        if (unpreparedBytes <= (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes) {
-            return;
+    /**
+     * Flushes, and waits until the workers have sorted the chunks, so that the commit does not stall their frontiers.
+     *
+     * @param isRetry whether the stage has had a mismatch. It then leaves more unsorted, because a wait could outlast its reservation.
+     */
+    public void prepareCommit(boolean isRetry) {
+        boolean leavesLittle = isPrepared && !isRetry;
+        int maxRestBytes = chunkBytes / UNPREPARED_REST_DIVISOR;
+        flushChunks(leavesLittle ? maxRestBytes : chunkBytes / 2);
+        if (unpreparedBytes > (leavesLittle ? maxRestBytes : (long) MAX_UNPREPARED_CHUNK_COUNT * chunkBytes)) {
+            markPrepared();
+            startPreparation(true).awaitWorkers(cancellation.get());
         }
-        unpreparedBytes = 0;
-        startPreparation(true).awaitWorkers(cancellation.get());
     }
 
     /** Makes all further updates those of a second transaction, which commits at the timestamp after the first. */
@@ -379,7 +393,7 @@ public final class Stage {
         if (hasTwoTransactions) {
             beginSecondPart();
         }
-        flushChunks();
+        flushChunks(chunkBytes / 2);
         return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
     }
 
@@ -399,11 +413,7 @@ public final class Stage {
         }
     }
 
-    /** Waits until all but the last few updates are in the log. Those travel in the commit request, which saves a round. */
-    private void flushChunks() {
-        flushChunks(chunkBytes / 2);
-    }
-
+    /** Waits until the updates are in the log, apart from up to {@code maxBufferedBytes}. Those travel in the commit request, which saves a round. */
     private void flushChunks(int maxBufferedBytes) {
         if (buffers.getBufferedBytes() > maxBufferedBytes) {
             List<ChunkData> chunks = buffers.copyChunks();

@@ -158,13 +158,13 @@ final class CommitRound {
         }
         long checkedTimestamp = liveTransaction.getTimestamp();
         if (hasCaughtUp && liveTransaction.isStaged()) {
-            evaluator.openStage().prepareCommit();
+            evaluator.openStage().prepareCommit(true);
             liveTransaction.checkStagedKeys();
         }
         long previousDurationNanos = Long.MAX_VALUE;
         for (int count = 1; !hasCaughtUp; count++) {
             if (liveTransaction.isStaged()) {
-                evaluator.openStage().prepareCommit();
+                evaluator.openStage().prepareCommit(false);
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
             long changeCount = state.getSource().getChangeCount();

@@ -144,7 +144,7 @@ final class OpenStages {
                 byteCount += chunks.stream().mapToInt(Bytes::getLength).sum();
             }
         }
-        captureStage(stageId);
+        stage.values().forEach(StagedTable::sortForCommit);
         return byteCount;
     }
 

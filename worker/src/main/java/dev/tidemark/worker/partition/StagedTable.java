@@ -98,6 +98,15 @@ final class StagedTable {
         return tryKeepUnsorted() ? takePendingChunks() : null;
     }
 
+    /**
+     * Starts to sort the remaining chunks for the commit. The calling thread sorts few of them itself, because the frontier waits for
+     * them, and the threads of the pools have a lower priority.
+     */
+    synchronized void sortForCommit() {
+        boolean isSmall = pendingReferences.isEmpty() && pendingBytes <= MAX_UNSORTED_COMMIT_BYTES;
+        sortPendingChunks(isSmall ? Runnable::run : getSortPool());
+    }
+
     /** Stops merging, waits until all chunks are sorted and passes the ownership of the batches to the caller. */
     List<DeltaBatch> takeBatches() {
         synchronized (this) {
@@ -182,7 +191,15 @@ final class StagedTable {
         return chunks;
     }
 
+    private Executor getSortPool() {
+        return tasks.pools().getSortPool(pendingBytes + referencedBytes);
+    }
+
     private void sortPendingChunks() {
+        sortPendingChunks(getSortPool());
+    }
+
+    private void sortPendingChunks(Executor pool) {
         if (pendingChunks.isEmpty() && pendingReferences.isEmpty()) {
             return;
         }
@@ -192,7 +209,6 @@ final class StagedTable {
                 tasks.pools().reserveChunkMemory(pendingBytes + referencedBytes / REFERENCE_MEMORY_DIVISOR);
         long batchBytes = pendingBytes + referencedBytes;
         tasks.pools().addQueuedChunkBytes(batchBytes);
-        Executor pool = tasks.pools().getSortPool(batchBytes);
         List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
