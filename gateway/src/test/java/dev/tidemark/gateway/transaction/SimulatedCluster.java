@@ -89,6 +89,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private int encodedPageCount;
     private int outcomeReadCount;
     private int refillCount;
+    private int unpreparedChunkCount;
     private int readCount;
     private int changeKeyCount;
     private int laggingReadCount;
@@ -160,6 +161,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Returns the number of pages on which workers have evaluated a write. */
     int getEncodedPageCount() {
         return encodedPageCount;
+    }
+
+    /** Returns the number of chunks that were appended since workers were last asked to sort all chunks of a stage. */
+    int getUnpreparedChunkCount() {
+        return unpreparedChunkCount;
     }
 
     int getReadCount() {
@@ -308,7 +314,8 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
                     ? new RangeCount(count.cursor().partition(), RangeCount.DECLINED, null).toPage(List.of(), 0)
                     : store.countRange(count, 7);
         }
-        if (message instanceof WorkerProtocol.PrepareStage) {
+        if (message instanceof WorkerProtocol.PrepareStage preparation) {
+            unpreparedChunkCount = preparation.includesPartialBatches() ? 0 : unpreparedChunkCount;
             return new WorkerProtocol.Rows(List.of(), List.of(), List.of(), 0);
         }
         return store.validate((WorkerProtocol.ValidateStage) message);
@@ -358,6 +365,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     private CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
+        unpreparedChunkCount += request instanceof SequencerRequest.AppendChunk ? 1 : 0;
         Submission submission = new Submission(request, new CompletableFuture<>(), options.shardCount());
         queuedSubmissions.add(submission);
         if (options.shardCount() == 1) {

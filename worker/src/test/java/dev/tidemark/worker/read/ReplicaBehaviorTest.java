@@ -18,12 +18,14 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
@@ -216,6 +218,27 @@ class ReplicaBehaviorTest {
         applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
 
         assertThat(replica.getReplica().getDirectory().getByteCount()).isEqualTo(byteCount);
+    }
+
+    @Test
+    void applyThreadSortsTheSmallRestOfAPreparedStageItself() {
+        PartitionReplica partition = replica.getReplica();
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(100, ROW_COUNT, -1));
+        applyEntry();
+        partition.prepareStage(STAGE_ID, true).join();
+        long byteCount = partition.getDirectory().getByteCount();
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, 100, -1));
+        List<ControlRecord> records = List.of(new ControlRecord.StageCommitted(STAGE_ID));
+        log.appendEntry(records.getFirst());
+        LogEntry entry = log.listEntriesAfter(partition.getAppliedTimestamp()).getFirst();
+
+        partition.startEntry(entry, records);
+
+        long sortedByteCount = partition.getDirectory().getByteCount();
+        partition.finishEntry(entry, records);
+        assertThat(sortedByteCount)
+                .isGreaterThan(byteCount)
+                .isEqualTo(partition.getDirectory().getByteCount());
     }
 
     @Test
