@@ -87,6 +87,19 @@ class RowFoldTest {
         assertThat(selectionTypes).contains(Selection.Guarded.class, Selection.Copied.class);
     }
 
+    /** The other mix seldom changes a row and the rows that its guard has read in one round. */
+    @Test
+    void foldedGuardsSeeChangesOfTheirTables() {
+        templates = List.of(
+                "UPDATE %1$s t SET amount = amount + 1 WHERE id = ? / 3 AND NOT EXISTS (SELECT FROM %1$s_holds h WHERE h.target = t.id)",
+                "UPDATE %s SET amount = amount + 1 WHERE id = ? / 3",
+                "INSERT INTO %1$s_holds VALUES (? / 3)",
+                "DELETE FROM %1$s_holds WHERE target = ? / 3");
+        dependentSuffixes = List.of("_holds");
+        runSeeds("_guarded");
+        assertThat(selectionTypes).contains(Selection.Guarded.class);
+    }
+
     /** Simulations share their plans by SQL text, so each schema needs its own {@code suffix} for the names of its tables. */
     private void runSeeds(String suffix) {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
