@@ -38,7 +38,7 @@ Three nodes on an otherwise idle 32-vCPU machine with a noisy host, 1 million pa
 We had estimated 30,000 claims/s, and got a ninth. A profile showed the sequencer at 2% of the CPU time, and 62% in the workers' scans of the index: they passed every
 tombstone in the memtable, and a reader whose snapshot was older than the last scan could not use the known deleted range and then replaced it.
 A keyspace now keeps several ranges of different ages, and a memtable links its insertions by time, so that a scan starts at the first key inserted since.
-[Performance](../docs/performance.md) has the rate with that change; its gain was not measured by itself.
+[The figures of 0.3.0](figures-of-0.3.0-and-0.4.0.md) have the rate with that change; its gain was not measured by itself.
 
 ## A second round
 

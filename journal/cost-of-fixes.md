@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost
 
-[The manual](../docs/performance.md#release-040) has the last comparison with release 0.3.0 (604dc41c). Its first table is of commit e5cac776, and `freight` of 2454ea34; the commits between them change the upgrade and an error path.
+[The figures of 0.4.0](figures-of-0.3.0-and-0.4.0.md#release-040) have the last comparison with release 0.3.0 (604dc41c). Its first table is of commit e5cac776, and `freight` of 2454ea34; the commits between them change the upgrade and an error path.
 Each bug's file has the cost of its own fix, and [the changelog](../CHANGELOG.md#upgrading) lists those that users may notice.
 
 ## Earlier comparisons

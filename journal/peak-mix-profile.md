@@ -95,7 +95,7 @@ for the busiest loops only.** The policy costs a closed loop just above its thre
 
 ## Capacity
 
-f57e06cf and a1feb082 alternated under the generator of a1feb082, each on a fresh copy of its own data. [The manual](../docs/performance.md#capacity-and-point-updates) has the command. Each trial is listed in order, as its rate, the
+f57e06cf and a1feb082 alternated under the generator of a1feb082, each on a fresh copy of its own data. The options were `--rate 7500 --warmup 32 --duration 8 --precision 15`, and `--rate 5000` for 0.4.0. Each trial is listed in order, as its rate, the
 higher of the p99s of corrections and reads in ms, and the steal in vCPUs. All runs verified.
 
 | Build | Trials | Capacity |

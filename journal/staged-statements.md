@@ -92,7 +92,7 @@ favors a higher maximum, so these figures bound the growth without showing that 
 ## Figures before release 0.3.0
 
 Measured on three nodes on a 32-vCPU virtual machine that other work overloaded, so there are no durations here.
-[Performance](../docs/performance.md) has the duration of a sweep and the latency beside it. The statements are these, with 2 million rows unless noted:
+[The figures of 0.3.0](figures-of-0.3.0-and-0.4.0.md) have the duration of a sweep and the latency beside it. The statements are these, with 2 million rows unless noted:
 
 ```sql
 CREATE TABLE swept_holds (id bigint PRIMARY KEY, shipment_id bigint NOT NULL, reason text NOT NULL, created_at timestamptz NOT NULL);

@@ -22,7 +22,7 @@ says little. Differences under 10% are within the noise of such short trials. Th
 
 The ratios are 0.78, 1.12 and 0.89 at 32 sessions, and 1.4, 2.9 and 2.6 at 256. **The goals of 1.3 and 3 are missed.** The first trials at 256 sessions, in the first 15 s of a cluster, reached only 50,000 to 55,000.
 
-- Later, a1feb082 reached [1.08 and 2.9, and 10.7 with Zipf keys](../docs/performance.md#capacity-and-point-updates), without steal. With Zipf keys its rate is that of uniform ones, so that miss has the same causes.
+- Later, a1feb082 reached 1.08 and 2.9, and 10.7 with Zipf keys, without steal. With Zipf keys its rate is that of uniform ones, so that miss has the same causes.
 - A prototype had gained 1.3x from the window on a busy machine. Here it is 5 to 27%, and the two gains do not add up.
 - The limit of 2 ms keeps two entries on a saturated host, because each entry wakes every log replica and worker. That saving is an estimate; it was not measured under `freight`.
 - Only a single statement that reads by primary key skips the wait, because the sequencer can always fold the session's own commit into it. Other statements could need a row that they did not carry, and would pay a round trip.
