@@ -33,7 +33,8 @@ Three nodes on four cores of a quiet 32-vCPU machine, without steal, and the cli
 | BoringSSL and the queue, with a pause as long as the step | 9.4, 9.0, 9.3 | 26.8, 24.1, 24.9 | 5.8, 5.0, 5.1 | 11, 10, 10 | 59, 53, 68 |
 | That, and the AOT cache | 8.6, 7.9, 8.1 | 22.1, 20.4, 21.9 | 5.9, 5.4, 5.7 | 11, 10, 11 | 71, 64, 61 |
 
-The logins had time to spare, so the pause is now twice the step.
+The logins had time to spare, so the pause is now twice the step. With that, b39bb77a took 6.6, 7.6 and 7.5 s, and the others had a p99 of 54, 54 and 49 ms, without steal.
+A pause of three times the step took 9.0, 8.3 and 10.7 s on another host, with p99s of 70, 62 and 77 ms, and was dropped. So the logins no longer make that tail. It is probably the JIT compiler, which takes two of the four cores; a lower priority for it was not tried.
 
 ## The AOT cache
 
