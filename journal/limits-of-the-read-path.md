@@ -47,7 +47,7 @@ The profiles are of three nodes on eight busy cores, with async-profiler, after 
 | Sending to peers | 3 | 5 |
 | Receiving and polling; pauses of `PacingPolicy` | 8 | 5; 4 |
 | Reads by key: storage; the rest | 7; 9 | 3; 3 |
-| Reads of views: storage; dataflows | | 9; 7 |
+| Reads of views: storage; dataflows | | 10; 6 |
 | Writes: evaluation; request and signature | | 10; 5 |
 | Statement statistics | 1.2 | 0.7 |
 | Protocol, codecs, Netty and virtual threads | 31 | 39 |
@@ -59,7 +59,7 @@ A point read cost the nodes 58 µs. Its floor is 26 µs in socket calls and 3.4 
 
 ## Attempts
 
-Switches ([patch](event-loop-switches.patch)) alternated in one warm cluster, with the tables of scale 0.15 and trials of 3 s. Cells are a correction's p50 / p99 in ms at 13,000/s. The steal was at most 0.3 vCPUs, and 3.2 in the trial with an asterisk.
+Switches ([a patch](event-loop-switches.patch) on 7f8953fd) alternated in one warm cluster, with the tables of scale 0.15 and trials of 3 s. Cells are a correction's p50 / p99 in ms at 13,000/s. The steal was at most 0.3 vCPUs, and 3.2 in the trial with an asterisk.
 Each variant below the second includes the second.
 
 | Variant | Three loops per node | Four, in another cluster |
@@ -75,7 +75,7 @@ Each variant below the second includes the second.
 | A message of over 1,500 bytes moves its session to the pool | 13/52, 11/38, 11/31 | |
 
 The guess behind the second and third was that a saturated loop needs two turns for each hop, because its calls leave last and its next poll follows at once. Neither changed the median.
-Four loops looked better, but their cluster was not in the slow state. A repetition that alternated two warm clusters lost up to 15 vCPUs to steal; its two quiet trials had 14/64 with three loops and 20/71 with four. So the number stayed.
+Four loops looked better, but their cluster was not in the slow state. A repetition that alternated two warm clusters lost up to 15 vCPUs to steal; its two trials with a steal of 0.2 had 14/64 with three loops and 20/71 with four. So the number stayed.
 
 **The p99 of a read by key.** At 1,500 corrections/s, reads had a p99 of 3.3 and 3.4 ms unchanged, 3.1 and 2.8 with calls first, 3.2 and 3.0 with yields, and 2.9 and 2.7 with the pool. That suggested that ingest batches on the reader's loop make the tail.
 The repetition at the rates of `freight` did not confirm it. Its trials with at most 0.1 vCPUs of steal had 3.6 ms unchanged, 3.0 with calls first, 3.8 with yields, 3.3 and 3.8 with the pool for 128 parameters or more, and 3.5 with all three.
@@ -107,5 +107,5 @@ In the profiles of the three nodes, evaluation takes 40% and 38% of the loops an
 
 ## What stands in the way
 
-- **Capacity:** 18 loops are each about two thirds busy and also wait for processors, and their profile is flat. Fewer wake-ups for each log entry, or one storage structure for all partitions of a worker, would each save about a tenth.
+- **Capacity:** 18 loops are each about two thirds busy and also wait for processors, and their profile is flat. Fewer wake-ups for each log entry, or one storage structure for all partitions of a worker, could each save at most a tenth, by these profiles.
 - **Point reads:** the round trip for the timestamp. Only a lease removes it, and that would make results depend on clocks.
