@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.sql.plan.AggregateCall;
+
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
@@ -65,6 +67,7 @@ final class RandomHistory {
     private final Map<Long, OpenStage> stages = new TreeMap<>();
     private final Map<Long, RowRange> rangesByStageId = new HashMap<>();
     private int nextId = TestSchema.FIRST_FREE_ID;
+    private boolean usesComputedKeys;
     private long since;
 
     /** What a stage is meant to write, and what its chunks sum to so far. */
@@ -231,11 +234,34 @@ final class RandomHistory {
         stages.remove(stageId);
     }
 
+    /** Makes all further indexes computed ones. */
+    public void useComputedKeys() {
+        usesComputedKeys = true;
+    }
+
+    public boolean usesComputedKeys() {
+        return usesComputedKeys;
+    }
+
+    public List<Integer> drawIndexColumns() {
+        return INDEX_COLUMNS.get(random.nextInt(INDEX_COLUMNS.size()));
+    }
+
+    /** Returns expressions that have the values of {@code columns}. */
+    public static List<Expression> computeKeys(List<Integer> columns) {
+        return columns.stream()
+                .map(TestSchema::createColumn)
+                .<Expression>map(column -> new Expression.Coalesce(List.of(column), column.type()))
+                .toList();
+    }
+
     private void changeCatalog() {
         int choice = random.nextInt(10);
         if (choice < 5) {
-            indexes.add(new TableDefinition.Index(
-                            nextId++, "index", INDEX_COLUMNS.get(random.nextInt(INDEX_COLUMNS.size())))
+            List<Integer> indexColumns = drawIndexColumns();
+            indexes.add((usesComputedKeys
+                            ? new TableDefinition.Index(nextId++, "index", List.of(), indexColumns, computeKeys(indexColumns).stream().map(key -> new AggregateCall.Ordering(key, false, false)).toList(), null)
+                            : new TableDefinition.Index(nextId++, "index", indexColumns))
                     .withPredicate(random.nextInt(4) == 0 ? INDEX_PREDICATE : null));
         } else if (choice < 8) {
             accumulations.clear();

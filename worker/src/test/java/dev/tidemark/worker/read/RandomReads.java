@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import java.util.stream.IntStream;
+
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
@@ -72,8 +74,7 @@ record RandomReads(Random random, RandomHistory history) {
         };
         return new ReadSpec(
                 TestSchema.ITEMS_ID,
-                drawCondition(columns, this::getValueCount),
-                random.nextBoolean() ? filter : null,
+                drawRowCondition(columns), random.nextBoolean() ? filter : null,
                 reduction);
     }
 
@@ -108,8 +109,7 @@ record RandomReads(Random random, RandomHistory history) {
         List<Expression> keys = random.nextBoolean() ? List.of() : List.of(TestSchema.createColumn(columns.getFirst()));
         return new ReadSpec(
                 TestSchema.ITEMS_ID,
-                drawCondition(columns, this::getValueCount),
-                filter,
+                drawRowCondition(columns), filter,
                 new ReadSpec.Accumulate(new Accumulation(filter, keys, List.of()), null));
     }
 
@@ -141,6 +141,19 @@ record RandomReads(Random random, RandomHistory history) {
                 .map(column ->
                         new SortKey(column, descending ^ random.nextInt(4) == 0, descending ^ random.nextInt(4) == 0))
                 .toList();
+    }
+
+    /** With computed indexes, most conditions are on the leading keys of one, instead of on {@code columns}. */
+    private KeyCondition drawRowCondition(List<Integer> columns) {
+        if (!history.usesComputedKeys() || random.nextInt(5) == 0) {
+            return drawCondition(columns, this::getValueCount);
+        }
+        List<Integer> indexColumns = history.drawIndexColumns();
+        int length = 1 + random.nextInt(indexColumns.size());
+        return new KeyCondition.Computed(
+                RandomHistory.computeKeys(indexColumns),
+                drawCondition(indexColumns.subList(0, length), this::getValueCount)
+                        .withColumns(IntStream.range(0, length).boxed().toList()));
     }
 
     private KeyCondition drawCondition(List<Integer> columns, UnaryOperator<Integer> valueCounts) {

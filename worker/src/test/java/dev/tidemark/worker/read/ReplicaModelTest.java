@@ -53,6 +53,7 @@ class ReplicaModelTest {
     private boolean deletesRanges;
     private int rangeCount;
     private boolean losesIndexes;
+ private boolean usesComputedKeys;
     private int lostIndexCount;
     private int answeredLookUpCount;
 
@@ -93,6 +94,15 @@ class ReplicaModelTest {
         checkRandomHistory(seed, isWide);
 
         assertThat(lostIndexCount).isPositive();
+    }
+
+    @Property(tries = 4, seed = "20270111", shrinking = ShrinkingMode.OFF)
+    void readsOfComputedIndexesMatchModel(@ForAll long seed) throws IOException {
+        usesComputedKeys = true;
+        losesIndexes = true;
+        deletesRanges = true;
+        stagesDeletions = seed % 2 == 0;
+        checkRandomHistory(seed, seed % 3 == 0);
     }
 
     /** Stages a DELETE that one replica has scanned at any retained timestamp. The other may lack the index of that scan. */
@@ -136,6 +146,7 @@ class ReplicaModelTest {
     private void checkRandomHistory(long seed, boolean isWide) throws IOException {
         random = new Random(seed);
         history = new RandomHistory(random, isWide);
+ if (usesComputedKeys) { history.useComputedKeys(); }
         try (TestReplica first = new TestReplica();
                 TestReplica second = new TestReplica()) {
             replicas = List.of(first, second);
