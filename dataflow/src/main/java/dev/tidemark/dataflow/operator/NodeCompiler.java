@@ -222,9 +222,11 @@ final class NodeCompiler {
         if (!groupColumns.isEmpty()) {
             return addFilter(scan.read(), new GroupedTopRowsNode(topRows, groupColumns));
         }
-        return addFilter(
-                scan.read(),
-                scan.read().findOrderedColumns(scan.order()).isEmpty() ? topRows : topRows.useHintsForLongWindows());
+        if (scan.read().findOrderedColumns(scan.order()).isEmpty()) {
+            return addFilter(scan.read(), topRows);
+        }
+        Node firstRows = addFilter(scan.read(), topRows.useHintsForLongWindows());
+        return scan.topK().offset() == null ? firstRows : new OffsetSkipNode(topRows, firstRows);
     }
 
     private Node compileRankedScan(PhysicalPlan.RankedScan scan) {

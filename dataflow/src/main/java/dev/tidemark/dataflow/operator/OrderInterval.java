@@ -1,5 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
+
 import com.google.common.collect.Comparators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -36,6 +38,8 @@ record OrderInterval(
         List<Expression> conjuncts = new ArrayList<>();
         if (after != null) {
             conjuncts.add(createFollowsPredicate(after));
+            // Replicas skip the earlier rows by this predicate.
+            conjuncts.add(createBoundPredicate(Lists.transform(order, key -> new SortKey(key.column(), !key.descending(), !key.nullsFirst())), after));
         }
         if (last != null) {
             conjuncts.add(new Expression.Not(createFollowsPredicate(last)));
@@ -47,7 +51,7 @@ record OrderInterval(
         if (last != null
                 && (TableRead.countUniformKeys(order) < order.size() || condition.equals(selection.condition()))) {
             // The condition also spans rows after the interval, which replicas skip by this predicate.
-            conjuncts.add(createBoundPredicate(last));
+            conjuncts.add(createBoundPredicate(order, last));
         }
         Expression filter = selection.filter();
         boolean canFail = filter != null && LinearPlan.canFailForAnyRow(filter);
@@ -62,11 +66,11 @@ record OrderInterval(
                 null);
     }
 
-    /** Returns comparisons of the leading sort columns that are true for all rows up to {@code bound}. */
-    private Expression createBoundPredicate(Row bound) {
+    /** Returns comparisons of the leading columns of {@code keys} that are true for all rows up to {@code bound} in that order. */
+    private Expression createBoundPredicate(List<SortKey> keys, Row bound) {
         Expression predicate = Expressions.TRUE;
         for (SortKey key :
-                order.subList(0, Math.min(order.size(), MAX_BOUND_COLUMN_COUNT)).reversed()) {
+                keys.subList(0, Math.min(keys.size(), MAX_BOUND_COLUMN_COUNT)).reversed()) {
             SqlType type = table.columns().get(key.column()).type();
             Expression column = new Expression.Column(key.column(), type);
             Expression value = new Expression.Constant(bound.get(key.column()), type);

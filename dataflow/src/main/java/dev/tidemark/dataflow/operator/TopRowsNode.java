@@ -44,7 +44,8 @@ record TopRowsNode(
     private static final int BARE_SCAN_SLACK_DIVISOR = 4;
 
     private static final int SLACK_GROWTH_FACTOR = 8;
-    private static final int MAX_HINT_VALUE_BYTES = 256;
+    private static final int SELECTIVITY_MARGIN = 2;
+private static final int MAX_HINT_VALUE_BYTES = 256;
     private static final int MAX_EXACT_LIMIT = 2048;
 
     /** Hints are whole rows, so past this many it is cheaper to let the replicas accumulate the rest of the selection. */
@@ -101,14 +102,44 @@ record TopRowsNode(
 
     /** Returns the read of the first {@code rowCount} rows of {@code selection}. */
     ReadSpec createTopRowsSpec(ReadSpec selection, long rowCount, boolean isHint) {
-        List<SortKey> totalOrder =
-                SortKey.appendColumns(order, access.getTable().primaryKey());
+        // A cutoff includes all its ties, so they take the direction in which one scan of an index provides them.
+        List<SortKey> totalOrder = SortKey.appendColumns(
+                order, access.getTable().primaryKey(), pipeline != null && !order.isEmpty() && order.getLast().descending());
         return new ReadSpec(
                 selection.tableId(),
                 selection.condition(),
                 selection.filter(),
                 new ReadSpec.TopRows(totalOrder, rowCount, isHint));
     }
+
+    /** Returns those of {@code rows} that follow {@code after}, in order, and without their wide values. */
+    List<Row> sortHints(UpdateCursor rows, @Nullable Row after, Execution execution) {
+        RowOrder comparator = new RowOrder(order);
+        List<Row> hints = new ArrayList<>();
+        try (Execution memory = execution.createChild(false)) {
+            rows.drain(update -> {
+                if (after == null || comparator.compare(update.row(), after) > 0) {
+                    hints.add(removeWideValues(update.row()));
+                    memory.reserveBytes(hints.getLast().estimateHeapBytes());
+                }
+            });
+        }
+        hints.sort(comparator);
+        return hints;
+    }
+
+        /** A cutoff needs only its sort columns. Its other columns at most narrow a read further. */
+        private Row removeWideValues(Row row) {
+            if (row.getEncoded().length <= MAX_HINT_VALUE_BYTES) {
+                return row;
+            }
+            @Nullable
+            Object[] values = Arrays.stream(row.getValues())
+                    .map(value -> Row.estimateValueBytes(value) > MAX_HINT_VALUE_BYTES ? null : value)
+                    .toArray();
+            order.forEach(key -> values[key.column()] = row.get(key.column()));
+            return Row.of(values);
+        }
 
     private Node applyPipeline(Node scan) {
         return pipeline == null ? scan : pipeline.apply(scan);
@@ -129,6 +160,7 @@ record TopRowsNode(
         private long outputRowCount;
         private long slack;
         private long hintCount;
+ private long totalHintCount;
 
         TopRowsOperator(Execution execution, KeyCondition condition, long limit, int initialSlack) {
             this.initialSlack = initialSlack;
@@ -169,6 +201,12 @@ record TopRowsNode(
 
         private UpdateCursor loadNextInterval(long timestamp) {
             hintCount = limit - outputRowCount + slack;
+            if (!execution.isLive() && outputRowCount > 0) {
+                // The share of rows that came out so far predicts the rest. Each interval still doubles the rows that were read.
+                long expectedCount = SELECTIVITY_MARGIN * (limit - outputRowCount) * totalHintCount / outputRowCount;
+                hintCount = Math.min(hintCount, Math.max(expectedCount, totalHintCount));
+            }
+            totalHintCount += hintCount;
             slack = (slack + 1) * SLACK_GROWTH_FACTOR;
             previousCutoff = cutoff;
             cutoff = slack > (accumulation == null ? MAX_LIMIT * SLACK_GROWTH_FACTOR : MAX_ACCUMULATED_SLACK)
@@ -180,29 +218,8 @@ record TopRowsNode(
 
         /** Returns the row {@code rowCount} positions after {@code after}, or null if the selection ends before it. */
         private @Nullable Row findCutoff(@Nullable Row after, int rowCount, long timestamp) {
-            RowOrder comparator = new RowOrder(order);
-            List<Row> hints = new ArrayList<>();
-            try (Execution memory = execution.createChild(false)) {
-                readTopRows(createInterval(after, null), rowCount, true, timestamp)
-                        .drain(update -> {
-                            if (after == null || comparator.compare(update.row(), after) > 0) {
-                                hints.add(removeWideValues(update.row()));
-                                memory.reserveBytes(hints.getLast().estimateHeapBytes());
-                            }
-                        });
-            }
-            hints.sort(comparator);
+            List<Row> hints = sortHints(readTopRows(createInterval(after, null), rowCount, true, timestamp), after, execution);
             return hints.size() < rowCount ? null : hints.get(rowCount - 1);
-        }
-
-        /** A cutoff needs only its sort columns. Its other columns at most narrow a read further. */
-        private Row removeWideValues(Row row) {
-            @Nullable
-            Object[] values = Arrays.stream(row.getValues())
-                    .map(value -> Row.estimateValueBytes(value) > MAX_HINT_VALUE_BYTES ? null : value)
-                    .toArray();
-            order.forEach(key -> values[key.column()] = row.get(key.column()));
-            return Row.of(values);
         }
 
         private UpdateCursor readTopRows(ReadSpec spec, long rowCount, boolean isHint, long timestamp) {

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.dataflow.source.PartitionedSource;
+
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -47,7 +49,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads stored tables from the workers, and counts that work. One thread at a time uses each cursor; any thread may read the counts. */
-public final class ClusterSource implements DataSource {
+public final class ClusterSource implements PartitionedSource {
     private static final long VALIDATION_TIMEOUT_MILLIS = 600_000;
 
     /** A look-up of more keys than this is treated like a scan. */
@@ -287,8 +289,13 @@ public final class ClusterSource implements DataSource {
         return createCursor(startRead(spec, afterTimestamp, timestamp, false, NO_WRITE, isIncluded), true);
     }
 
-    /** Returns the part of {@link #read} that is in {@code partition}. */
-    UpdateCursor readPartition(ReadSpec spec, long timestamp, int partition) {
+    @Override
+    public int getPartitionCount() {
+        return context.topology().get().getPartitionCount();
+    }
+
+    @Override
+    public UpdateCursor readPartition(ReadSpec spec, long timestamp, int partition) {
         return createCursor(startRead(spec, null, timestamp, false, () -> null, other -> other == partition), false);
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.worker.read;
 
+import dev.tidemark.dataflow.source.KeyCondition;
+
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
@@ -42,6 +44,12 @@ final class SkipScanReader {
     private final long timestamp;
     private final Snapshot rows;
 
+    /** Whether no two rows of a group tie, so that none after the limit is needed. */
+    private final boolean isTotalOrder;
+
+    /** Whether each range holds one value of the fixed columns, which is its lower end. */
+    private final boolean hasRangePerGroup;
+
     /** The remaining parts of the current range, the next one last. */
     private final List<Task> tasks = new ArrayList<>();
 
@@ -76,6 +84,13 @@ final class SkipScanReader {
         this.page = page;
         this.timestamp = page.getRequest().timestamp();
         this.rows = table.getKeyspace().openSnapshot(timestamp);
+        this.isTotalOrder = table.getDefinition().primaryKey().stream()
+                .allMatch(column -> order.fixedColumns().contains(column)
+                        || order.orderPrefix().stream().anyMatch(key -> key.column() == column));
+        this.hasRangePerGroup = path.coversCondition()
+                && !path.isRefined()
+                && page.getRequest().spec().condition() instanceof KeyCondition.Equal equal
+                && equal.columns().equals(order.fixedColumns());
     }
 
     /** Continues at {@code token}, and returns the next token, or null if the partition is finished. */
@@ -146,9 +161,19 @@ final class SkipScanReader {
     private void divideIntoGroups(Task task) {
         if (order.fixedColumns().isEmpty()) {
             addTask(new Task(task.lower(), task.upper(), Bytes.EMPTY, 0));
+        } else if (hasRangePerGroup) {
+            addTask(new Task(task.lower(), task.upper(), task.lower(), 0));
         } else {
-            splitFirstValue(task, order.fixedColumns(), false);
+            splitFirstValue(task, order.fixedColumns(), needsOnlyEndRows() && order.isDescending());
         }
+    }
+
+    /** Returns whether the row that reveals a group is its whole result if it is selected, for a scan in the direction of the order. */
+    private boolean needsOnlyEndRows() {
+        return order.isGrouped()
+                && order.limit() == 1
+                && isTotalOrder
+                && TableRead.countUniformKeys(order.orderPrefix()) == order.orderPrefix().size();
     }
 
     /** Returns false if a scan in the direction of the task's key already yields NULL at the requested end. */
@@ -169,7 +194,7 @@ final class SkipScanReader {
 
     /** Replaces {@code task} by the rows that equal its first one in {@code columns}, and the rows after them. */
     private void splitFirstValue(Task task, List<Integer> columns, boolean isDescending) {
-        visitRows(task, isDescending, (row, _) -> {
+        visitRows(task, isDescending, (row, isTruncated) -> {
             Bytes prefix = KeyCodec.concatenate(task.prefix(), KeyCodec.encodeColumns(row, columns));
             KeyRange keys = KeyRange.ofPrefix(prefix);
             int level = task.level() + 1;
@@ -189,7 +214,11 @@ final class SkipScanReader {
                     isDescending
                             ? task.withRange(task.lower(), value.lower())
                             : task.withRange(value.upper(), task.upper()));
-            addTask(new Task(value.lower(), value.upper(), prefix, level));
+            if (task.level() == UNDIVIDED && needsOnlyEndRows() && !isTruncated && page.selectsRow(row, !path.coversCondition())) {
+                page.addRow(table, row, 1, timestamp);
+            } else {
+                addTask(new Task(value.lower(), value.upper(), prefix, level));
+            }
             scanPosition = isDescending ? scanPosition : task.lower();
             return false;
         });
@@ -208,7 +237,9 @@ final class SkipScanReader {
                 page.addRow(table, row, 1, timestamp);
                 boundaryRow = isOrdered && ++groupRowCount == order.limit() ? row : boundaryRow;
             }
-            return true;
+            if (boundaryRow == null || !isTotalOrder) {
+                return true;
+            }
         }
         tasks.removeIf(task -> task.level() != UNDIVIDED);
         return false;
