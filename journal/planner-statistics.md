@@ -51,7 +51,7 @@ the order before any choice. Without ORDER BY it is that of the index that wins 
 
 The times and the remaining misses are in [the manual](../docs/workload.md#statements).
 
-**Not done.** Unique partial indexes and indexes on expressions: `Index.keys` holds expressions for the latter. Rows are still stored whole. Views are maintained
+**Not done.** Rows are still stored whole. Views are maintained
 with plans from the catalog alone.
 
 ## Rules and constants at b39bb77a

@@ -1,15 +1,15 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.List;
-import dev.tidemark.sql.plan.LinearPlan;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.dataflow.source.PartitionedSource;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.PartitionedSource;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.plan.Accumulation;
-import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.sql.plan.LinearPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the replicas count most of the rows that a query's OFFSET skips, instead of sending them.
@@ -41,8 +41,10 @@ record OffsetSkipNode(TopRowsNode scan, Node allRows) implements Node {
                 || bounds.end() - bounds.start() > MAX_REMAINING_ROW_COUNT / 2) {
             return allRows.start(execution);
         }
-        ReadSpec selection = scan.access().createFilteredSpec(scan.access().evaluateAccessPath(execution.getContext()), execution.getContext());
-        return AccessPathEvaluator.isEmpty(selection.condition()) || (selection.filter() != null && LinearPlan.canFailForAnyRow(selection.filter()))
+        ReadSpec selection = scan.access()
+                .createFilteredSpec(scan.access().evaluateAccessPath(execution.getContext()), execution.getContext());
+        return AccessPathEvaluator.isEmpty(selection.condition())
+                        || (selection.filter() != null && LinearPlan.canFailForAnyRow(selection.filter()))
                 ? allRows.start(execution)
                 : new SkipOperator(execution, source, selection, bounds);
     }
@@ -107,12 +109,16 @@ record OffsetSkipNode(TopRowsNode scan, Node allRows) implements Node {
         }
 
         private ReadSpec createInterval(@Nullable Row last) {
-            return new OrderInterval(scan.access().getTable(), scan.order(), lastSkippedRow, last).restrictRead(selection);
+            return new OrderInterval(scan.access().getTable(), scan.order(), lastSkippedRow, last)
+                    .restrictRead(selection);
         }
 
         private long countRows(ReadSpec rows, long timestamp) {
             long[] rowCount = {0};
-            source.read(rows.withReduction(new ReadSpec.Accumulate(new Accumulation(rows.filter(), List.of(), List.of()), null)), timestamp)
+            source.read(
+                            rows.withReduction(new ReadSpec.Accumulate(
+                                    new Accumulation(rows.filter(), List.of(), List.of()), null)),
+                            timestamp)
                     .drain(update -> rowCount[0] += update.diff() * update.row().getLong(0));
             return rowCount[0];
         }

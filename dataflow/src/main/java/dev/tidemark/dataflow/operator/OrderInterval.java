@@ -1,8 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
-import com.google.common.collect.Lists;
-
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -39,7 +38,9 @@ record OrderInterval(
         if (after != null) {
             conjuncts.add(createFollowsPredicate(after));
             // Replicas skip the earlier rows by this predicate.
-            conjuncts.add(createBoundPredicate(Lists.transform(order, key -> new SortKey(key.column(), !key.descending(), !key.nullsFirst())), after));
+            conjuncts.add(createBoundPredicate(
+                    Lists.transform(order, key -> new SortKey(key.column(), !key.descending(), !key.nullsFirst())),
+                    after));
         }
         if (last != null) {
             conjuncts.add(new Expression.Not(createFollowsPredicate(last)));

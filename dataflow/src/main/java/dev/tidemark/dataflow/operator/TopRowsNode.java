@@ -45,7 +45,7 @@ record TopRowsNode(
 
     private static final int SLACK_GROWTH_FACTOR = 8;
     private static final int SELECTIVITY_MARGIN = 2;
-private static final int MAX_HINT_VALUE_BYTES = 256;
+    private static final int MAX_HINT_VALUE_BYTES = 256;
     private static final int MAX_EXACT_LIMIT = 2048;
 
     /** Hints are whole rows, so past this many it is cheaper to let the replicas accumulate the rest of the selection. */
@@ -104,7 +104,9 @@ private static final int MAX_HINT_VALUE_BYTES = 256;
     ReadSpec createTopRowsSpec(ReadSpec selection, long rowCount, boolean isHint) {
         // A cutoff includes all its ties, so they take the direction in which one scan of an index provides them.
         List<SortKey> totalOrder = SortKey.appendColumns(
-                order, access.getTable().primaryKey(), pipeline != null && !order.isEmpty() && order.getLast().descending());
+                order,
+                access.getTable().primaryKey(),
+                pipeline != null && !order.isEmpty() && order.getLast().descending());
         return new ReadSpec(
                 selection.tableId(),
                 selection.condition(),
@@ -128,18 +130,18 @@ private static final int MAX_HINT_VALUE_BYTES = 256;
         return hints;
     }
 
-        /** A cutoff needs only its sort columns. Its other columns at most narrow a read further. */
-        private Row removeWideValues(Row row) {
-            if (row.getEncoded().length <= MAX_HINT_VALUE_BYTES) {
-                return row;
-            }
-            @Nullable
-            Object[] values = Arrays.stream(row.getValues())
-                    .map(value -> Row.estimateValueBytes(value) > MAX_HINT_VALUE_BYTES ? null : value)
-                    .toArray();
-            order.forEach(key -> values[key.column()] = row.get(key.column()));
-            return Row.of(values);
+    /** A cutoff needs only its sort columns. Its other columns at most narrow a read further. */
+    private Row removeWideValues(Row row) {
+        if (row.getEncoded().length <= MAX_HINT_VALUE_BYTES) {
+            return row;
         }
+        @Nullable
+        Object[] values = Arrays.stream(row.getValues())
+                .map(value -> Row.estimateValueBytes(value) > MAX_HINT_VALUE_BYTES ? null : value)
+                .toArray();
+        order.forEach(key -> values[key.column()] = row.get(key.column()));
+        return Row.of(values);
+    }
 
     private Node applyPipeline(Node scan) {
         return pipeline == null ? scan : pipeline.apply(scan);
@@ -160,7 +162,7 @@ private static final int MAX_HINT_VALUE_BYTES = 256;
         private long outputRowCount;
         private long slack;
         private long hintCount;
- private long totalHintCount;
+        private long totalHintCount;
 
         TopRowsOperator(Execution execution, KeyCondition condition, long limit, int initialSlack) {
             this.initialSlack = initialSlack;
@@ -202,7 +204,8 @@ private static final int MAX_HINT_VALUE_BYTES = 256;
         private UpdateCursor loadNextInterval(long timestamp) {
             hintCount = limit - outputRowCount + slack;
             if (!execution.isLive() && outputRowCount > 0) {
-                // The share of rows that came out so far predicts the rest. Each interval still doubles the rows that were read.
+                // The share of rows that came out so far predicts the rest. Each interval still doubles the rows that
+                // were read.
                 long expectedCount = SELECTIVITY_MARGIN * (limit - outputRowCount) * totalHintCount / outputRowCount;
                 hintCount = Math.min(hintCount, Math.max(expectedCount, totalHintCount));
             }
@@ -218,7 +221,8 @@ private static final int MAX_HINT_VALUE_BYTES = 256;
 
         /** Returns the row {@code rowCount} positions after {@code after}, or null if the selection ends before it. */
         private @Nullable Row findCutoff(@Nullable Row after, int rowCount, long timestamp) {
-            List<Row> hints = sortHints(readTopRows(createInterval(after, null), rowCount, true, timestamp), after, execution);
+            List<Row> hints =
+                    sortHints(readTopRows(createInterval(after, null), rowCount, true, timestamp), after, execution);
             return hints.size() < rowCount ? null : hints.get(rowCount - 1);
         }
 

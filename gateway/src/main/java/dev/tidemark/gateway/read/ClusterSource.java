@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import dev.tidemark.dataflow.source.PartitionedSource;
-
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.RowLocalWrite;
@@ -17,9 +15,9 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.CorrectedCopy;
 import dev.tidemark.dataflow.source.Cursors;
-import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
+import dev.tidemark.dataflow.source.PartitionedSource;
 import dev.tidemark.dataflow.source.ReadShortcut;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;

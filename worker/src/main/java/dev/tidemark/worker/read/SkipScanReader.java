@@ -1,12 +1,11 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.dataflow.source.KeyCondition;
-
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.sql.physical.TableRead;
 import dev.tidemark.sql.plan.SortKey;
@@ -173,7 +172,8 @@ final class SkipScanReader {
         return order.isGrouped()
                 && order.limit() == 1
                 && isTotalOrder
-                && TableRead.countUniformKeys(order.orderPrefix()) == order.orderPrefix().size();
+                && TableRead.countUniformKeys(order.orderPrefix())
+                        == order.orderPrefix().size();
     }
 
     /** Returns false if a scan in the direction of the task's key already yields NULL at the requested end. */
@@ -214,7 +214,10 @@ final class SkipScanReader {
                     isDescending
                             ? task.withRange(task.lower(), value.lower())
                             : task.withRange(value.upper(), task.upper()));
-            if (task.level() == UNDIVIDED && needsOnlyEndRows() && !isTruncated && page.selectsRow(row, !path.coversCondition())) {
+            if (task.level() == UNDIVIDED
+                    && needsOnlyEndRows()
+                    && !isTruncated
+                    && page.selectsRow(row, !path.coversCondition())) {
                 page.addRow(table, row, 1, timestamp);
             } else {
                 addTask(new Task(value.lower(), value.upper(), prefix, level));

@@ -1,7 +1,5 @@
 package dev.tidemark.worker.read;
 
-import dev.tidemark.sql.plan.AggregateCall;
-
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
@@ -24,6 +22,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.table.DerivedKeys;
@@ -260,7 +259,15 @@ final class RandomHistory {
         if (choice < 5) {
             List<Integer> indexColumns = drawIndexColumns();
             indexes.add((usesComputedKeys
-                            ? new TableDefinition.Index(nextId++, "index", List.of(), indexColumns, computeKeys(indexColumns).stream().map(key -> new AggregateCall.Ordering(key, false, false)).toList(), null)
+                            ? new TableDefinition.Index(
+                                    nextId++,
+                                    "index",
+                                    List.of(),
+                                    indexColumns,
+                                    computeKeys(indexColumns).stream()
+                                            .map(key -> new AggregateCall.Ordering(key, false, false))
+                                            .toList(),
+                                    null)
                             : new TableDefinition.Index(nextId++, "index", indexColumns))
                     .withPredicate(random.nextInt(4) == 0 ? INDEX_PREDICATE : null));
         } else if (choice < 8) {

@@ -1,7 +1,5 @@
 package dev.tidemark.worker.read;
 
-import java.util.stream.IntStream;
-
 import static dev.tidemark.worker.TestSchema.AMOUNT;
 import static dev.tidemark.worker.TestSchema.CATEGORY;
 import static dev.tidemark.worker.TestSchema.ID;
@@ -27,6 +25,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Draws read specs of every kind. */
@@ -73,9 +72,7 @@ record RandomReads(Random random, RandomHistory history) {
             default -> null;
         };
         return new ReadSpec(
-                TestSchema.ITEMS_ID,
-                drawRowCondition(columns), random.nextBoolean() ? filter : null,
-                reduction);
+                TestSchema.ITEMS_ID, drawRowCondition(columns), random.nextBoolean() ? filter : null, reduction);
     }
 
     /** Returns the range of a DELETE, or null if the drawn condition is none. It may be of the last column, which older rows lack. */
@@ -109,7 +106,8 @@ record RandomReads(Random random, RandomHistory history) {
         List<Expression> keys = random.nextBoolean() ? List.of() : List.of(TestSchema.createColumn(columns.getFirst()));
         return new ReadSpec(
                 TestSchema.ITEMS_ID,
-                drawRowCondition(columns), filter,
+                drawRowCondition(columns),
+                filter,
                 new ReadSpec.Accumulate(new Accumulation(filter, keys, List.of()), null));
     }
 

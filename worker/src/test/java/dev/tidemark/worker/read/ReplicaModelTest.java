@@ -53,7 +53,7 @@ class ReplicaModelTest {
     private boolean deletesRanges;
     private int rangeCount;
     private boolean losesIndexes;
- private boolean usesComputedKeys;
+    private boolean usesComputedKeys;
     private int lostIndexCount;
     private int answeredLookUpCount;
 
@@ -146,7 +146,9 @@ class ReplicaModelTest {
     private void checkRandomHistory(long seed, boolean isWide) throws IOException {
         random = new Random(seed);
         history = new RandomHistory(random, isWide);
- if (usesComputedKeys) { history.useComputedKeys(); }
+        if (usesComputedKeys) {
+            history.useComputedKeys();
+        }
         try (TestReplica first = new TestReplica();
                 TestReplica second = new TestReplica()) {
             replicas = List.of(first, second);
