@@ -102,6 +102,16 @@ What did not depend on steal:
 
 The layout is that of the second run. Twelve gateways and 14 generators are added only near the end of the load.
 
+The results are in [the first table](where-the-time-goes.md#first-table). The full rate did not hold, because of the workers' apply threads. The zone was lost while two of the three log replicas were starved and the cluster was 2 to 20 s behind,
+so that shows only that the sessions return: 30 s after their start the restarted gateways had 770 to 900 each, and the others about 920.
+
+## Fourth run: questions
+
+1. With reads off the apply thread, do the full rate and the burst hold, and what is the next limit?
+2. Do corrections resume within 3 s when a cluster that keeps up loses a zone?
+
+Both need the same layout. The log replicas get the machines with the least steal in a probe of 20 s.
+
 ## The next run
 
 1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB. Only 6 gateways and one generator are needed during the load, which takes 6.5 minutes.
