@@ -115,7 +115,7 @@ Both need the same layout. The log replicas get the machines with the least stea
 The build was 82bcb5a9, with 0.5 cores of steal at the median and up to 3.5. The run verified. The load took 333 s with 108 sessions. **The full rate kept up**, at 31 / 82 ms for corrections and 24 / 74 for reads, where `SELECT 1` took 3.2 / 35.
 The leader's zone was lost 83 s into the held load. There was a leader after 0.8 s, corrections were at their full rate in the third second, and their backlog and that of ingest were gone after 16 s at the median generator.
 Reads were not: 12 gateways, at 73,000 packets/s each, served 250,000 a second. The new leader then had 2.6 cores of steal while it sent the log to the returning replica, and corrections fell 1.6 s behind again.
-The burst followed at once, and averaged 880,000 events/s beside corrections at about 50 / 150 ms. The ordering thread was 75% busy.
+The burst followed at once, and averaged 850,000 events/s beside corrections at 62 / 175 ms (medians of the seconds). The ordering thread was 75% busy.
 
 ## Scaling again: question
 
