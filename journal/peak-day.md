@@ -121,6 +121,14 @@ The burst followed at once, and averaged 850,000 events/s beside corrections at 
 
 Gateways now avoid lagging replicas with 24 workers but not with 6, and more sessions were never tried. Does either bring the scaling to 85%? The layout is that of the first measurement.
 
+**It could not be answered.** The log replicas had 2 to 5.5 cores of steal, and three trials of the same UPDATEs on 6 workers gave 47,000, 61,000 and 68,000 a second. Reads gave 82,000 and 105,000 there. 24 workers had 135,000 and 283,000.
+Twice the sessions gave 91,000 UPDATEs/s on 6 workers, and 195,000 UPDATEs/s and 355,000 reads/s on 24. All completed runs verified.
+Thinking about it showed a flaw, though: `LagDetector` compared frontiers, and an idle log advances in steps of 50 ms, so a load of only reads always sent probes. It now measures for how long a later frontier has been known.
+
+## Fifth run: question
+
+What are the figures of the release, with the full rate held for five minutes? The layout is that of the fourth run.
+
 ## The next run
 
 1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB. Only 6 gateways and one generator are needed during the load, which takes 6.5 minutes.

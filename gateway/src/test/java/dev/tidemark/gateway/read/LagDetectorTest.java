@@ -11,16 +11,18 @@ import org.junit.jupiter.api.Test;
 class LagDetectorTest {
     private static final List<List<Integer>> GROUPS = List.of(List.of(1, 2, 3), List.of(4, 5, 6));
     private static final long FRONTIER = 1_000_000;
-    private static final long MAX_DELAY_MICROS = LagDetector.MAX_EXTRA_DELAY_MICROS;
+    private static final long MAX_DELAY_NANOS = LagDetector.MAX_EXTRA_DELAY_NANOS;
+    private static final long PROBE_INTERVAL_NANOS = GROUPS.size() * LagDetector.PROBE_INTERVAL_NANOS_PER_GROUP;
 
     private final LagDetector detector = new LagDetector();
     private final List<Integer> probedNodeIds = new ArrayList<>();
     private long nowNanos;
 
     @Test
-    void currentWorkersGetNoProbes() {
+    void largeStepOfAnIdleLogIsNoLag() {
         answerCall(1, FRONTIER);
-        answerCall(4, FRONTIER - MAX_DELAY_MICROS);
+        nowNanos += MAX_DELAY_NANOS;
+        answerCall(4, FRONTIER - 50_000);
 
         assertThat(findLaggingWorkers()).isEmpty();
         assertThat(probedNodeIds).isEmpty();
@@ -29,11 +31,12 @@ class LagDetectorTest {
     @Test
     void laggingWorkerIsAvoidedAndProbedUntilItHasCaughtUp() {
         answerCall(1, FRONTIER);
-        answerCall(4, FRONTIER - MAX_DELAY_MICROS - 1);
+        nowNanos += MAX_DELAY_NANOS + 1;
+        answerCall(4, FRONTIER - 1);
         assertThat(findLaggingWorkers()).containsExactly(4);
         assertThat(probedNodeIds).containsExactly(5, 6);
 
-        nowNanos += LagDetector.PROBE_INTERVAL_NANOS;
+        nowNanos += PROBE_INTERVAL_NANOS;
         assertThat(findLaggingWorkers()).containsExactly(4);
         assertThat(probedNodeIds).containsExactly(4, 5, 6);
 
@@ -47,11 +50,11 @@ class LagDetectorTest {
     @Test
     void silentWorkerLagsFromItsFirstUnansweredCall() {
         detector.recordCall(2, nowNanos);
-        nowNanos += 1_000 * MAX_DELAY_MICROS;
+        nowNanos += MAX_DELAY_NANOS;
         detector.recordCall(2, nowNanos);
         assertThat(findLaggingWorkers()).isEmpty();
 
-        nowNanos += 1_000;
+        nowNanos++;
 
         assertThat(findLaggingWorkers()).containsExactly(2);
     }
@@ -60,9 +63,9 @@ class LagDetectorTest {
     void eachGroupKeepsAReplica() {
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 10_000; step++) {
-            nowNanos += random.nextLong(LagDetector.PROBE_INTERVAL_NANOS);
+            nowNanos += random.nextLong(PROBE_INTERVAL_NANOS);
             detector.recordCall(random.nextInt(1, 7), nowNanos);
-            answerCall(random.nextInt(1, 7), FRONTIER + nowNanos / 1_000 - random.nextLong(10 * MAX_DELAY_MICROS));
+            answerCall(random.nextInt(1, 7), (nowNanos - random.nextLong(10 * MAX_DELAY_NANOS)) / 1_000);
             assertThat(GROUPS).noneMatch(findLaggingWorkers()::containsAll);
         }
     }

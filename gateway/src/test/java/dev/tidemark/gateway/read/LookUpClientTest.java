@@ -73,10 +73,12 @@ class LookUpClientTest implements Transport {
         }
     }
 
-    private static final class StoppedClock implements Platform {
+    private static final class ManualClock implements Platform {
+        private long nowNanos;
+
         @Override
         public long getNanos() {
-            return 0;
+            return nowNanos;
         }
 
         @Override
@@ -156,15 +158,16 @@ class LookUpClientTest implements Transport {
 
     @Test
     void workerWithAnOldFrontierIsProbedAndAvoidedInALargeCluster() {
-        Platform stoppedClock = new StoppedClock();
-        chooser = new ReplicaChooser(0, stoppedClock);
-        client = new LookUpClient(this, stoppedClock, chooser);
+        ManualClock clock = new ManualClock();
+        chooser = new ReplicaChooser(0, clock);
+        client = new LookUpClient(this, clock, chooser);
         topology = createTopology(4);
         startCall(1, 1);
         List<SentCall> sent = Stream.generate(this::takeCall).limit(4).toList();
         SentCall lagging = sent.getLast();
         for (SentCall call : sent) {
-            long frontier = call.equals(lagging) ? FRONTIER : FRONTIER + 2 * LagDetector.MAX_EXTRA_DELAY_MICROS;
+            clock.nowNanos += call.equals(lagging) ? 2 * LagDetector.MAX_EXTRA_DELAY_NANOS : 0;
+            long frontier = call.equals(lagging) ? FRONTIER : FRONTIER + 1;
             call.response().complete(new LookUpResults(frontier, List.of(new LookUpResult(List.of(), 0))));
         }
 
