@@ -1,5 +1,7 @@
 package dev.tidemark.core;
 
+import java.util.Objects;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;
@@ -60,7 +62,15 @@ public final class ValueCodec {
         return values;
     }
 
-    /** Returns the number of values of an encoded row. */
+    /** Returns the value at {@code column} of an encoded row. */
+ public static @Nullable Object decodeColumn(byte[] encoded, int column) {
+ ByteReader reader = new ByteReader(encoded);
+ Objects.checkIndex(column, reader.readCount());
+ for (int index = 0; index < column; index++) { skipValue(reader); }
+ return readValue(reader);
+ }
+
+ /** Returns the number of values of an encoded row. */
     public static int decodeWidth(byte[] encoded) {
         return new ByteReader(encoded).readCount();
     }

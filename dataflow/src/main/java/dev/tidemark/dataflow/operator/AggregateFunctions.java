@@ -1,5 +1,10 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
+
+import java.util.Arrays;
+import dev.tidemark.dataflow.source.RowSorter;
+
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -55,34 +60,29 @@ final class AggregateFunctions {
     }
 
     /** Returns {@code string_agg} or {@code array_agg}. Rows that the call's order does not separate sort by their values. */
-    static @Nullable Object finishCollection(AggregateCall call, ValueMultiset values) {
-        return ValueMeter.<AggregateCall, ValueMultiset, @Nullable Object>evaluate(
+    static @Nullable Object finishCollection(AggregateCall call, CollectedValues values) {
+        return ValueMeter.<AggregateCall, CollectedValues, @Nullable Object>evaluate(
                 AggregateFunctions::collectValues, call, values);
     }
 
-    private static @Nullable Object collectValues(AggregateCall call, ValueMultiset values) {
-        List<Row> inputs = new ArrayList<>();
-        ObjLongConsumer<Object> collector = (value, count) -> {
-            if (count + inputs.size() > Limits.MAX_ROW_BYTES) {
-                throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, call.function() + " has too many input rows");
-            }
-            inputs.addAll(Collections.nCopies((int) count, (Row) value));
-        };
-        if (call.distinct()) {
-            values.forEachDistinct(collector);
-        } else {
-            values.forEach(collector);
-        }
-        List<SortKey> order = new ArrayList<>();
+    private static @Nullable Object collectValues(AggregateCall call, CollectedValues values) {
+List<SortKey> order = new ArrayList<>();
         for (AggregateCall.Ordering ordering : call.order()) {
             order.add(
                     new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
         }
-        inputs.sort(new RowOrder(order));
-        return Aggregates.collectValues(call.function(), inputs);
+        byte[][] inputs = values.listInputs(call); RowSorter.sortRows(inputs, order); return Aggregates.collectValues(call.function(), decodeLazily(inputs));
     }
 
-    private static double roundToFloat(double value) {
+    /** Returns a view that keeps no decoded row but the last, which adjacent copies share. */
+ private static List<Row> decodeLazily(byte[][] rows) {
+ Row[] last = {Row.EMPTY};
+ return Lists.transform(Arrays.asList(rows), encoded -> {
+ last[0] = last[0].getEncoded() == encoded ? last[0] : Row.wrapEncoded(encoded);
+ return last[0];
+ }); }
+
+ private static double roundToFloat(double value) {
         if (Double.isFinite(value) && Float.isInfinite((float) value)) {
             throw new ArithmeticException("sum of reals overflows");
         }

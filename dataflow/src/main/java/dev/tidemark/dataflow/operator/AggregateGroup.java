@@ -58,7 +58,7 @@ final class AggregateGroup {
             if (usage.needsAnyValue()) {
                 multisets =
                         multisets.length == 0 ? new ValueMultiset[shape.usages().size()] : multisets;
-                multisets[index] = new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
+                multisets[index] = usage.needsCollection() ? new CollectedValues(usage) : new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
             }
         }
         values = multisets;
@@ -182,7 +182,7 @@ final class AggregateGroup {
             case AggregateLayout.Distinct(AggregateCall call, int keyIndex) ->
                 AggregateFunctions.finishDistinct(call, getValues(keyIndex));
             case AggregateLayout.Collect(AggregateCall call, int keyIndex) ->
-                AggregateFunctions.finishCollection(call, getValues(keyIndex));
+                AggregateFunctions.finishCollection(call, (CollectedValues) getValues(keyIndex));
         };
     }
 

@@ -43,8 +43,7 @@ final class ResidentValues implements ValueMultiset {
     @Override
     public ValueMultiset add(Object value, long diff, Execution memory) {
         changeCount(value, diff, memory);
-        // The result of a collection is as large as its values, so they must count toward the memory limit.
-        boolean maySpill = !keepsOnlyExtremes && !usage.needsCollection() && counts.size() > 1;
+        boolean maySpill = !keepsOnlyExtremes && counts.size() > 1;
         if (!maySpill || (counts.size() <= MAX_SIZE && !memory.shouldSpill())) {
             return this;
         }
@@ -61,10 +60,6 @@ final class ResidentValues implements ValueMultiset {
         int previousSize = counts.size();
         counts.merge(value, diff, (left, right) -> left + right == 0 ? null : left + right);
         int sizeChange = counts.size() - previousSize;
-        if (usage.needsCopies() && diff != sizeChange) {
-            // Copies share their value here, but not once the result is encoded.
-            memory.reserveBytes((diff - sizeChange) * RowSizeLimit.measureValue(((Row) value).get(0)));
-        }
         if (sizeChange == 0) {
             return;
         }

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.function;
 
+import java.util.Arrays;
+
 import com.google.common.base.Splitter;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
@@ -64,9 +66,9 @@ public final class Aggregates {
         if (function.equals("string_agg")) {
             return joinStrings(inputs);
         }
-        return inputs.isEmpty()
-                ? null
-                : Row.of(inputs.stream().map(input -> input.get(0)).toArray());
+        @Nullable Object[] elements = new Object[inputs.size()];
+ Arrays.setAll(elements, index -> inputs.get(index).get(0));
+ return elements.length == 0 ? null : Row.of(elements);
     }
 
     private static @Nullable String joinStrings(List<Row> valuesAndDelimiters) {

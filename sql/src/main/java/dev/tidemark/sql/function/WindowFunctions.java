@@ -1,5 +1,9 @@
 package dev.tidemark.sql.function;
 
+import java.util.ArrayList;
+import com.google.common.collect.Iterators;
+import dev.tidemark.core.ValueCodec;
+
 import com.google.common.base.Splitter;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
@@ -13,6 +17,7 @@ import dev.tidemark.sql.value.Floats;
 import dev.tidemark.sql.value.Intervals;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -39,15 +44,17 @@ public final class WindowFunctions {
 
     private static final int FRAME_OPERAND_COUNT = 3;
 
-    private final List<Row> elements;
-    private final WindowPartition partition;
+    /** They stay encoded, because a decoded element is a dozen objects, and the garbage collector pays for each. */
+ private final @Nullable Object[] elements;
 
-    private WindowFunctions(Row array) {
-        elements = Arrays.stream(array.getValues()).map(Row.class::cast).toList();
-        partition = new WindowPartition(listFields(SORT_KEY_FIELD));
-    }
+ private final WindowPartition partition;
 
-    /**
+ private WindowFunctions(Row array) {
+ elements = array.getValues();
+ partition = new WindowPartition(elements.length, index -> getField(index, SORT_KEY_FIELD));
+ }
+
+ /**
      * Returns the name of {@code function} over {@code frame}. If that has an offset, the arguments must end with the operands of
      * {@link WindowPartition#computeFrames}.
      */
@@ -80,21 +87,25 @@ public final class WindowFunctions {
             return Collections.emptyIterator();
         }
         WindowFunctions window = new WindowFunctions(partition);
-        List<IntFunction<@Nullable Object>> results = IntStream.range(1, arguments.getWidth())
-                .mapToObj(
-                        index -> window.evaluateFunction(String.valueOf(arguments.get(index)), SORT_KEY_FIELD + index))
-                .toList();
-        return IntStream.range(0, partition.getWidth())
-                .mapToObj(index -> window.getField(index, OUTPUT_FIELD)
-                        .concat(Row.of(results.stream()
-                                .map(values -> values.apply(index))
-                                .toArray())))
-                .iterator();
-    }
+        List<IntFunction<@Nullable Object>> results = new ArrayList<>();
+ for (int index = 1; index < arguments.getWidth(); index++) {
+ results.add(window.evaluateFunction(String.valueOf(arguments.get(index)), SORT_KEY_FIELD + index));
+ }
+ return Iterators.transform(IntIterators.fromTo(0, window.elements.length), index -> window.createOutput(index, results));
+ }
 
-    /** Returns the value for each row of the function whose arguments are in {@code field}. */
+ private Row createOutput(int index, List<IntFunction<@Nullable Object>> results) {
+ @Nullable Object[] passed = getField(index, OUTPUT_FIELD).getValues();
+ @Nullable Object[] values = Arrays.copyOf(passed, passed.length + results.size());
+ for (int result = 0; result < results.size(); result++) {
+ values[passed.length + result] = results.get(result).apply(index);
+ }
+ return Row.of(values);
+ }
+
+ /** Returns the value for each row of the function whose arguments are in {@code field}. */
     private IntFunction<@Nullable Object> evaluateFunction(String name, int field) {
-        int rowCount = elements.size();
+        int rowCount = elements.length;
         IntUnaryOperator firstPeer = index -> partition.getGroupStart(partition.getGroupNumber(index));
         return switch (name) {
             case "row_number" -> index -> index + 1L;
@@ -103,31 +114,27 @@ public final class WindowFunctions {
             case "percent_rank" -> index -> firstPeer.applyAsInt(index) / Math.max(rowCount - 1.0, 1);
             case "cume_dist" ->
                 index -> partition.getGroupStart(partition.getGroupNumber(index) + 1L) / (double) rowCount;
-            case "ntile" -> index -> findTile(index, (Long) getField(0, field).get(0));
+            case "ntile" -> { Long tileCount = (Long) getField(0, field).get(0); yield index -> findTile(index, tileCount); }
             case "lag" -> index -> findNeighborValue(index, -1, field);
             case "lead" -> index -> findNeighborValue(index, 1, field);
-            default -> evaluateOverFrames(Splitter.on(' ').splitToList(name), listFields(field));
+            default -> evaluateOverFrames(Splitter.on(' ').splitToList(name), decodeColumns(field));
         };
     }
 
-    /** {@code words} are those of {@link #formatName}. */
-    private IntFunction<@Nullable Object> evaluateOverFrames(List<String> words, List<Row> arguments) {
+    /** {@code words} are those of {@link #formatName}, and each of {@code arguments} has a value for each row. */
+    private IntFunction<@Nullable Object> evaluateOverFrames(List<String> words, List<@Nullable Object[]> arguments) {
         WindowFrame frame = words.size() == 1
                 ? WindowFrame.DEFAULT
                 : new WindowFrame(
                         WindowFrame.Unit.valueOf(words.get(1)),
                         WindowFrame.Edge.valueOf(words.get(2)),
                         WindowFrame.Edge.valueOf(words.get(3)));
-        List<Row> operands = frame.start().hasOffset() || frame.end().hasOffset()
-                ? arguments.stream()
-                        .map(row -> row.slice(row.getWidth() - FRAME_OPERAND_COUNT, row.getWidth()))
-                        .toList()
-                : List.of();
-        WindowPartition.Frames frames =
+        List<@Nullable Object[]> operands = arguments.subList(Math.max(0, arguments.size() - FRAME_OPERAND_COUNT), arguments.size());
+WindowPartition.Frames frames =
                 partition.computeFrames(frame, words.getLast().equals("DESC"), operands);
         int[] starts = frames.starts();
         int[] ends = frames.ends();
-        @Nullable Object[] values = arguments.stream().map(row -> row.get(0)).toArray();
+        @Nullable Object[] values = arguments.getFirst();
         Function<BinaryOperator<Object>, IntFunction<@Nullable Object>> aggregation = combiner -> {
             RangeAggregator aggregator = new RangeAggregator(values, combiner);
             return index -> aggregator.combineRange(starts[index], ends[index]);
@@ -136,7 +143,7 @@ public final class WindowFunctions {
             case "first_value" -> index -> starts[index] < ends[index] ? values[starts[index]] : null;
             case "last_value" -> index -> starts[index] < ends[index] ? values[ends[index] - 1] : null;
             case "nth_value" ->
-                index -> arguments.get(index).get(1) instanceof Long number
+                index -> arguments.get(1)[index] instanceof Long number
                                 && checkPositive(number, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value")
                                         <= ends[index] - starts[index]
                         ? values[(int) (starts[index] + number - 1)]
@@ -166,8 +173,8 @@ public final class WindowFunctions {
         if (tileCount == null) {
             return null;
         }
-        long size = elements.size() / checkPositive(tileCount, SqlState.INVALID_ARGUMENT_FOR_NTILE, "ntile");
-        long largeTileCount = elements.size() % tileCount;
+        long size = elements.length / checkPositive(tileCount, SqlState.INVALID_ARGUMENT_FOR_NTILE, "ntile");
+        long largeTileCount = elements.length % tileCount;
         return 1 + (index < largeTileCount * (size + 1) ? index / (size + 1) : (index - largeTileCount) / size);
     }
 
@@ -185,7 +192,7 @@ public final class WindowFunctions {
             return null;
         }
         long neighbor = index + direction * offset;
-        return neighbor >= 0 && neighbor < elements.size()
+        return neighbor >= 0 && neighbor < elements.length
                 ? getField((int) neighbor, field).get(0)
                 : arguments.get(2);
     }
@@ -201,13 +208,19 @@ public final class WindowFunctions {
         };
     }
 
-    private List<Row> listFields(int field) {
-        return IntStream.range(0, elements.size())
-                .mapToObj(index -> getField(index, field))
-                .toList();
-    }
+    /** Returns the values of each argument in {@code field}. */
+ private List<@Nullable Object[]> decodeColumns(int field) {
+ List<@Nullable Object[]> columns = new ArrayList<>();
+ for (int index = 0; index < elements.length; index++) {
+ @Nullable Object[] values = getField(index, field).getValues();
+ for (int column = 0; column < values.length; column++) {
+ if (index == 0) { columns.add(new Object[elements.length]); }
+ columns.get(column)[index] = values[column];
+ } }
+ return columns;
+ }
 
-    private Row getField(int index, int field) {
-        return (Row) Objects.requireNonNull(elements.get(index).get(field));
-    }
+ private Row getField(int index, int field) {
+ return (Row) Objects.requireNonNull(ValueCodec.decodeColumn(((Row) Objects.requireNonNull(elements[index])).getEncoded(), field));
+ }
 }

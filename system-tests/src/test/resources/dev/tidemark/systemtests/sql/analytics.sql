@@ -60,3 +60,5 @@ CREATE TABLE keyed (id int PRIMARY KEY, x int, name text)
 INSERT INTO keyed VALUES (1, 5, 'a'), (2, 5, 'b')
 SELECT id, x, name, grouping(x), count(*) FROM keyed GROUP BY id, ROLLUP (id, x)
 SELECT id, name FROM keyed GROUP BY ROLLUP (id)
+SELECT array_agg(n % 7 ORDER BY n DESC), count(DISTINCT ROW(n % 7)), array_agg(DISTINCT n % 7 ORDER BY n % 7 DESC) FROM generate_series(1, 60) n
+SELECT array_agg(n % 3 * 1.0) FROM generate_series(1, 40) n GROUP BY ROW(n % 3 * 1.0)
