@@ -1,10 +1,9 @@
 package dev.tidemark.core;
 
-import java.util.Objects;
-
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +62,16 @@ public final class ValueCodec {
     }
 
     /** Returns the value at {@code column} of an encoded row. */
- public static @Nullable Object decodeColumn(byte[] encoded, int column) {
- ByteReader reader = new ByteReader(encoded);
- Objects.checkIndex(column, reader.readCount());
- for (int index = 0; index < column; index++) { skipValue(reader); }
- return readValue(reader);
- }
+    public static @Nullable Object decodeColumn(byte[] encoded, int column) {
+        ByteReader reader = new ByteReader(encoded);
+        Objects.checkIndex(column, reader.readCount());
+        for (int index = 0; index < column; index++) {
+            skipValue(reader);
+        }
+        return readValue(reader);
+    }
 
- /** Returns the number of values of an encoded row. */
+    /** Returns the number of values of an encoded row. */
     public static int decodeWidth(byte[] encoded) {
         return new ByteReader(encoded).readCount();
     }

@@ -15,15 +15,16 @@ public final class Values {
      */
     public static int compare(@Nullable Object left, @Nullable Object right) {
         // Sorts compare integers most often, and a pattern switch costs several times as much as this test.
- if (left instanceof Long first && right instanceof Long second) { return Long.compare(first, second); }
- if (left == null || right == null) {
+        if (left instanceof Long first && right instanceof Long second) {
+            return Long.compare(first, second);
+        }
+        if (left == null || right == null) {
             return Boolean.compare(left == null, right == null);
         }
         if (left.getClass() != right.getClass() && !(isText(left) && isText(right))) {
             throw new SqlException(SqlState.DATATYPE_MISMATCH, "cannot compare dissimilar column types");
         }
         return switch (left) {
-            
             case String value when right instanceof String other -> compareCodePoints(value, other);
             case Boolean value -> Boolean.compare(value, (Boolean) right);
             case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);

@@ -1,16 +1,11 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.collect.Lists;
-
-import java.util.Arrays;
-import dev.tidemark.dataflow.source.RowSorter;
-
-import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.ExactSum;
-import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSorter;
 import dev.tidemark.sql.function.Aggregates;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.SortKey;
@@ -19,9 +14,8 @@ import dev.tidemark.sql.value.Numerics;
 import dev.tidemark.sql.value.ValueMeter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The final step of each aggregate function. The methods throw {@link SqlException} for a result that is out of range. */
@@ -66,23 +60,26 @@ final class AggregateFunctions {
     }
 
     private static @Nullable Object collectValues(AggregateCall call, CollectedValues values) {
-List<SortKey> order = new ArrayList<>();
+        List<SortKey> order = new ArrayList<>();
         for (AggregateCall.Ordering ordering : call.order()) {
             order.add(
                     new SortKey(call.arguments().size() + order.size(), ordering.descending(), ordering.nullsFirst()));
         }
-        byte[][] inputs = values.listInputs(call); RowSorter.sortRows(inputs, order); return Aggregates.collectValues(call.function(), decodeLazily(inputs));
+        byte[][] inputs = values.listInputs(call);
+        RowSorter.sortRows(inputs, order);
+        return Aggregates.collectValues(call.function(), decodeLazily(inputs));
     }
 
     /** Returns a view that keeps no decoded row but the last, which adjacent copies share. */
- private static List<Row> decodeLazily(byte[][] rows) {
- Row[] last = {Row.EMPTY};
- return Lists.transform(Arrays.asList(rows), encoded -> {
- last[0] = last[0].getEncoded() == encoded ? last[0] : Row.wrapEncoded(encoded);
- return last[0];
- }); }
+    private static List<Row> decodeLazily(byte[][] rows) {
+        Row[] last = {Row.EMPTY};
+        return Lists.transform(Arrays.asList(rows), encoded -> {
+            last[0] = last[0].getEncoded() == encoded ? last[0] : Row.wrapEncoded(encoded);
+            return last[0];
+        });
+    }
 
- private static double roundToFloat(double value) {
+    private static double roundToFloat(double value) {
         if (Double.isFinite(value) && Float.isInfinite((float) value)) {
             throw new ArithmeticException("sum of reals overflows");
         }

@@ -58,7 +58,9 @@ final class AggregateGroup {
             if (usage.needsAnyValue()) {
                 multisets =
                         multisets.length == 0 ? new ValueMultiset[shape.usages().size()] : multisets;
-                multisets[index] = usage.needsCollection() ? new CollectedValues(usage) : new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
+                multisets[index] = usage.needsCollection()
+                        ? new CollectedValues(usage)
+                        : new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
             }
         }
         values = multisets;

@@ -1,23 +1,23 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.base.Verify;
+import com.google.common.math.IntMath;
+import dev.tidemark.core.Limits;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.RowOrder;
+import dev.tidemark.dataflow.source.RowSizeLimit;
+import dev.tidemark.dataflow.source.RowSorter;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import com.google.common.math.IntMath;
-import dev.tidemark.core.Limits;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjLongConsumer;
 import java.util.Objects;
-import dev.tidemark.core.Row;
-import dev.tidemark.dataflow.source.RowOrder;
-import dev.tidemark.dataflow.source.RowSizeLimit;
-import dev.tidemark.dataflow.source.RowSorter;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
-import com.google.common.base.Verify;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that {@code array_agg} and {@code string_agg} combine. A result needs all of them, in its own order, so they are hashed, and sorted
@@ -143,7 +143,10 @@ final class CollectedValues implements ValueMultiset {
     @Override
     public @Nullable Object findExtreme(boolean greatest) {
         Comparator<Row> order = RowOrder::compareRepresentations;
-        return listRecords().map(Row::wrapEncoded).min(greatest ? order.reversed() : order).orElse(null);
+        return listRecords()
+                .map(Row::wrapEncoded)
+                .min(greatest ? order.reversed() : order)
+                .orElse(null);
     }
 
     @Override

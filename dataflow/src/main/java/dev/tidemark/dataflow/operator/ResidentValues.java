@@ -8,7 +8,6 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.dataflow.source.LargeRowCursor;
 import dev.tidemark.dataflow.source.RowOrder;
-import dev.tidemark.dataflow.source.RowSizeLimit;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

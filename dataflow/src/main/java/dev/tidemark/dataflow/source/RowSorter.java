@@ -1,20 +1,16 @@
 package dev.tidemark.dataflow.source;
 
-import dev.tidemark.core.ValueCodec;
-
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.PaddedText;
 import dev.tidemark.core.Row;
-import dev.tidemark.sql.plan.SortKey;
-import java.util.stream.Stream;
+import dev.tidemark.core.ValueCodec;
 import dev.tidemark.core.Values;
-
-import java.util.UUID;
+import dev.tidemark.sql.plan.SortKey;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts encoded rows in memory. Comparing two rows decodes them and follows several references, so it sorts an array of 64-bit prefixes of
@@ -45,11 +41,13 @@ public final class RowSorter {
     /** The rows of the range are equal in the keys before {@code keyIndex}. The columns follow the keys of the order. */
     private void sortRange(int fromIndex, int toIndex, int keyIndex) {
         int rowCount = toIndex - fromIndex;
-        if (rowCount < MIN_PREFIXED_ROW_COUNT || keyIndex >= Math.min(MAX_PREFIXED_KEY_COUNT, order.size() + ValueCodec.decodeWidth(rows[0]))) {
+        if (rowCount < MIN_PREFIXED_ROW_COUNT
+                || keyIndex >= Math.min(MAX_PREFIXED_KEY_COUNT, order.size() + ValueCodec.decodeWidth(rows[0]))) {
             sortDecoded(fromIndex, toIndex);
             return;
         }
-        SortKey key = keyIndex < order.size() ? order.get(keyIndex) : new SortKey(keyIndex - order.size(), false, false);
+        SortKey key =
+                keyIndex < order.size() ? order.get(keyIndex) : new SortKey(keyIndex - order.size(), false, false);
         byte[][] unsorted = Arrays.copyOfRange(rows, fromIndex, toIndex);
         long[] prefixes = new long[rowCount];
         long[] indexes = new long[rowCount];
@@ -104,23 +102,27 @@ public final class RowSorter {
         if (value == null) {
             return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
         }
-        long prefix = value instanceof Long number ? number : switch (value) {
-            case Number number -> {
-                long bits = Double.doubleToLongBits(number.doubleValue() + 0.0);
-                yield bits < 0 ? bits ^ Long.MAX_VALUE : bits;
-            }
-            case String text -> computeTextPrefix(text);
-            case PaddedText padded -> computeTextPrefix(padded.text());
-            case UUID uuid -> uuid.getMostSignificantBits() ^ Long.MIN_VALUE;
-            default -> 0;
-        };
+        long prefix = value instanceof Long number
+                ? number
+                : switch (value) {
+                    case Number number -> {
+                        long bits = Double.doubleToLongBits(number.doubleValue() + 0.0);
+                        yield bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+                    }
+                    case String text -> computeTextPrefix(text);
+                    case PaddedText padded -> computeTextPrefix(padded.text());
+                    case UUID uuid -> uuid.getMostSignificantBits() ^ Long.MIN_VALUE;
+                    default -> 0;
+                };
         return key.descending() ? ~prefix : prefix;
     }
 
     /** Takes a byte of each character, up to one that does not fit. */
     private static long computeTextPrefix(String text) {
         long prefix = 0;
-        for (int index = 0, character = 0; index < Math.min(text.length(), Long.BYTES) && character < MAX_PREFIX_CHARACTER; index++) {
+        for (int index = 0, character = 0;
+                index < Math.min(text.length(), Long.BYTES) && character < MAX_PREFIX_CHARACTER;
+                index++) {
             character = Math.min(text.charAt(index), MAX_PREFIX_CHARACTER);
             prefix |= (long) character << (Long.SIZE - Byte.SIZE * (index + 1));
         }

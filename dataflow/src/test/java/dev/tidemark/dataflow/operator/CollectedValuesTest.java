@@ -18,7 +18,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class CollectedValuesTest {
-    private static final AggregateCall CALL = new AggregateCall("array_agg", List.of(), false, null, SqlType.NUMERIC.toArrayType());
+    private static final AggregateCall CALL =
+            new AggregateCall("array_agg", List.of(), false, null, SqlType.NUMERIC.toArrayType());
 
     /** Phases of insertions and of retractions make the table grow, fill with dead entries and shrink. */
     @Test
@@ -30,7 +31,9 @@ class CollectedValuesTest {
             for (int step = 1; step <= 20_000; step++) {
                 Row record = Row.of(BigDecimal.valueOf(random.nextInt(100)).setScale(random.nextInt(3)));
                 long count = expected.getOrDefault(record, 0L);
-                long diff = count > 0 && random.nextInt(10) < (step / 2_000 % 2 == 0 ? 3 : 9) ? -count : 1 + random.nextInt(2);
+                long diff = count > 0 && random.nextInt(10) < (step / 2_000 % 2 == 0 ? 3 : 9)
+                        ? -count
+                        : 1 + random.nextInt(2);
                 expected.merge(record, diff, (left, right) -> left + right == 0 ? null : left + right);
                 values.add(record, diff, memory);
                 if (step % 97 == 0) {

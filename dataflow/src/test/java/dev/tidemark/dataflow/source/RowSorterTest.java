@@ -20,8 +20,21 @@ class RowSorterTest {
     private static final List<List<Object>> DOMAINS = List.of(
             List.of(Long.MIN_VALUE, -1L, 0L, 1L, 300L, Long.MAX_VALUE),
             List.of(Double.NEGATIVE_INFINITY, -2.5, -1.5, -0.0, 0.0, 1e-300, Double.POSITIVE_INFINITY, Double.NaN),
-            Stream.of("-1e400", "-1", "-1e-400", "0", "1.0", "1.00", "1.000000000000000000001", "1e400").<Object>map(BigDecimal::new).toList(),
-            List.of("", "a", "a\u0001", "shipment", "shipment1", "shipment2", "\u00feb", "\u00ffb", "\u0100a", "\uffffa", "\ud83d\ude9a"),
+            Stream.of("-1e400", "-1", "-1e-400", "0", "1.0", "1.00", "1.000000000000000000001", "1e400")
+                    .<Object>map(BigDecimal::new)
+                    .toList(),
+            List.of(
+                    "",
+                    "a",
+                    "a\u0001",
+                    "shipment",
+                    "shipment1",
+                    "shipment2",
+                    "\u00feb",
+                    "\u00ffb",
+                    "\u0100a",
+                    "\uffffa",
+                    "\ud83d\ude9a"),
             List.of("a", new PaddedText("a", 1), new PaddedText("a", 2), new PaddedText("", 1), "b"),
             List.of(new UUID(-1, 0), new UUID(0, -1), new UUID(0, 1), new UUID(1, 0)),
             List.of(true, false),
@@ -31,16 +44,23 @@ class RowSorterTest {
     void agreesWithAComparisonSort() {
         Random random = new Random(1);
         for (int round = 0; round < 500; round++) {
-            List<List<Object>> columns = random.ints(1 + random.nextInt(6), 0, DOMAINS.size()).mapToObj(DOMAINS::get).toList();
+            List<List<Object>> columns = random.ints(1 + random.nextInt(6), 0, DOMAINS.size())
+                    .mapToObj(DOMAINS::get)
+                    .toList();
             List<SortKey> order = random.ints(random.nextInt(6), 0, columns.size()).boxed().toList().stream()
-                    .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean())).toList();
+                    .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+                    .toList();
             List<Row> rows = new ArrayList<>(IntStream.range(0, random.nextInt(1 << random.nextInt(12)))
-                    .mapToObj(_ -> Row.of(columns.stream().map(values -> random.nextInt(6) == 0 ? null : values.get(random.nextInt(values.size()))).toArray()))
+                    .mapToObj(_ -> Row.of(columns.stream()
+                            .map(values -> random.nextInt(6) == 0 ? null : values.get(random.nextInt(values.size())))
+                            .toArray()))
                     .toList());
             byte[][] encoded = rows.stream().map(Row::getEncoded).toArray(byte[][]::new);
             RowSorter.sortRows(encoded, order);
             rows.sort(new RowOrder(order).thenComparing(RowOrder::compareRepresentations));
-            assertThat(Arrays.stream(encoded).map(Row::wrapEncoded).toList()).as("round %d", round).isEqualTo(rows);
+            assertThat(Arrays.stream(encoded).map(Row::wrapEncoded).toList())
+                    .as("round %d", round)
+                    .isEqualTo(rows);
         }
     }
 }

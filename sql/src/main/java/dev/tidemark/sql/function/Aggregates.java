@@ -1,13 +1,12 @@
 package dev.tidemark.sql.function;
 
-import java.util.Arrays;
-
 import com.google.common.base.Splitter;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.value.ValueMeter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,8 +66,8 @@ public final class Aggregates {
             return joinStrings(inputs);
         }
         @Nullable Object[] elements = new Object[inputs.size()];
- Arrays.setAll(elements, index -> inputs.get(index).get(0));
- return elements.length == 0 ? null : Row.of(elements);
+        Arrays.setAll(elements, index -> inputs.get(index).get(0));
+        return elements.length == 0 ? null : Row.of(elements);
     }
 
     private static @Nullable String joinStrings(List<Row> valuesAndDelimiters) {

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.function;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.core.UserType;
@@ -9,6 +10,8 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.Collections;
 import java.util.List;
@@ -73,6 +76,16 @@ public final class TypeFunctions {
 
     static boolean isRange(Expression node) {
         return node instanceof Expression.Call call && call.function().equals(RANGE);
+    }
+
+    /** Refuses the {@code plan} of a subscription if a new label would change its rows. */
+    public static void checkListsNoLabels(Plan plan) {
+        Plans.visitExpressions(plan, expression -> {
+            if (Expressions.containsNode(expression, TypeFunctions::isRange)) {
+                throw SqlException.createUnsupported(
+                        "SUBSCRIBE to a query that calls enum_range, enum_first or enum_last");
+            }
+        });
     }
 
     /** Returns whether the result of {@code node} may change when the enum {@code typeId} gains a label. */

@@ -1,23 +1,22 @@
 package dev.tidemark.sql.function;
 
-import java.util.ArrayList;
-import com.google.common.collect.Iterators;
-import dev.tidemark.core.ValueCodec;
-
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.ValueCodec;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.syntax.WindowFrame;
 import dev.tidemark.sql.value.Floats;
 import dev.tidemark.sql.value.Intervals;
-import java.math.BigDecimal;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntIterators;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -45,16 +44,16 @@ public final class WindowFunctions {
     private static final int FRAME_OPERAND_COUNT = 3;
 
     /** They stay encoded, because a decoded element is a dozen objects, and the garbage collector pays for each. */
- private final @Nullable Object[] elements;
+    private final @Nullable Object[] elements;
 
- private final WindowPartition partition;
+    private final WindowPartition partition;
 
- private WindowFunctions(Row array) {
- elements = array.getValues();
- partition = new WindowPartition(elements.length, index -> getField(index, SORT_KEY_FIELD));
- }
+    private WindowFunctions(Row array) {
+        elements = array.getValues();
+        partition = new WindowPartition(elements.length, index -> getField(index, SORT_KEY_FIELD));
+    }
 
- /**
+    /**
      * Returns the name of {@code function} over {@code frame}. If that has an offset, the arguments must end with the operands of
      * {@link WindowPartition#computeFrames}.
      */
@@ -88,22 +87,23 @@ public final class WindowFunctions {
         }
         WindowFunctions window = new WindowFunctions(partition);
         List<IntFunction<@Nullable Object>> results = new ArrayList<>();
- for (int index = 1; index < arguments.getWidth(); index++) {
- results.add(window.evaluateFunction(String.valueOf(arguments.get(index)), SORT_KEY_FIELD + index));
- }
- return Iterators.transform(IntIterators.fromTo(0, window.elements.length), index -> window.createOutput(index, results));
- }
+        for (int index = 1; index < arguments.getWidth(); index++) {
+            results.add(window.evaluateFunction(String.valueOf(arguments.get(index)), SORT_KEY_FIELD + index));
+        }
+        return Iterators.transform(
+                IntIterators.fromTo(0, window.elements.length), index -> window.createOutput(index, results));
+    }
 
- private Row createOutput(int index, List<IntFunction<@Nullable Object>> results) {
- @Nullable Object[] passed = getField(index, OUTPUT_FIELD).getValues();
- @Nullable Object[] values = Arrays.copyOf(passed, passed.length + results.size());
- for (int result = 0; result < results.size(); result++) {
- values[passed.length + result] = results.get(result).apply(index);
- }
- return Row.of(values);
- }
+    private Row createOutput(int index, List<IntFunction<@Nullable Object>> results) {
+        @Nullable Object[] passed = getField(index, OUTPUT_FIELD).getValues();
+        @Nullable Object[] values = Arrays.copyOf(passed, passed.length + results.size());
+        for (int result = 0; result < results.size(); result++) {
+            values[passed.length + result] = results.get(result).apply(index);
+        }
+        return Row.of(values);
+    }
 
- /** Returns the value for each row of the function whose arguments are in {@code field}. */
+    /** Returns the value for each row of the function whose arguments are in {@code field}. */
     private IntFunction<@Nullable Object> evaluateFunction(String name, int field) {
         int rowCount = elements.length;
         IntUnaryOperator firstPeer = index -> partition.getGroupStart(partition.getGroupNumber(index));
@@ -114,7 +114,10 @@ public final class WindowFunctions {
             case "percent_rank" -> index -> firstPeer.applyAsInt(index) / Math.max(rowCount - 1.0, 1);
             case "cume_dist" ->
                 index -> partition.getGroupStart(partition.getGroupNumber(index) + 1L) / (double) rowCount;
-            case "ntile" -> { Long tileCount = (Long) getField(0, field).get(0); yield index -> findTile(index, tileCount); }
+            case "ntile" -> {
+                Long tileCount = (Long) getField(0, field).get(0);
+                yield index -> findTile(index, tileCount);
+            }
             case "lag" -> index -> findNeighborValue(index, -1, field);
             case "lead" -> index -> findNeighborValue(index, 1, field);
             default -> evaluateOverFrames(Splitter.on(' ').splitToList(name), decodeColumns(field));
@@ -129,8 +132,9 @@ public final class WindowFunctions {
                         WindowFrame.Unit.valueOf(words.get(1)),
                         WindowFrame.Edge.valueOf(words.get(2)),
                         WindowFrame.Edge.valueOf(words.get(3)));
-        List<@Nullable Object[]> operands = arguments.subList(Math.max(0, arguments.size() - FRAME_OPERAND_COUNT), arguments.size());
-WindowPartition.Frames frames =
+        List<@Nullable Object[]> operands =
+                arguments.subList(Math.max(0, arguments.size() - FRAME_OPERAND_COUNT), arguments.size());
+        WindowPartition.Frames frames =
                 partition.computeFrames(frame, words.getLast().equals("DESC"), operands);
         int[] starts = frames.starts();
         int[] ends = frames.ends();
@@ -209,18 +213,22 @@ WindowPartition.Frames frames =
     }
 
     /** Returns the values of each argument in {@code field}. */
- private List<@Nullable Object[]> decodeColumns(int field) {
- List<@Nullable Object[]> columns = new ArrayList<>();
- for (int index = 0; index < elements.length; index++) {
- @Nullable Object[] values = getField(index, field).getValues();
- for (int column = 0; column < values.length; column++) {
- if (index == 0) { columns.add(new Object[elements.length]); }
- columns.get(column)[index] = values[column];
- } }
- return columns;
- }
+    private List<@Nullable Object[]> decodeColumns(int field) {
+        List<@Nullable Object[]> columns = new ArrayList<>();
+        for (int index = 0; index < elements.length; index++) {
+            @Nullable Object[] values = getField(index, field).getValues();
+            for (int column = 0; column < values.length; column++) {
+                if (index == 0) {
+                    columns.add(new Object[elements.length]);
+                }
+                columns.get(column)[index] = values[column];
+            }
+        }
+        return columns;
+    }
 
- private Row getField(int index, int field) {
- return (Row) Objects.requireNonNull(ValueCodec.decodeColumn(((Row) Objects.requireNonNull(elements[index])).getEncoded(), field));
- }
+    private Row getField(int index, int field) {
+        return (Row) Objects.requireNonNull(
+                ValueCodec.decodeColumn(((Row) Objects.requireNonNull(elements[index])).getEncoded(), field));
+    }
 }

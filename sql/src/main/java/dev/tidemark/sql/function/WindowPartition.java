@@ -1,49 +1,50 @@
 package dev.tidemark.sql.function;
 
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
-
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.syntax.WindowFrame;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The peer groups of one sorted partition, and the frames of its rows. <em>Peers</em> are rows with equal sort keys. */
 final class WindowPartition {
     private final int rowCount;
- private final IntFunction<Row> sortKeys;
+    private final IntFunction<Row> sortKeys;
 
- /** The 0-based number of each row's peer group. It is computed on first use, because many functions ignore peers. */
- private int @Nullable [] groupNumbers;
+    /** The 0-based number of each row's peer group. It is computed on first use, because many functions ignore peers. */
+    private int @Nullable [] groupNumbers;
 
- /** The index of the first row of each peer group, followed by the number of rows. */
- private final IntArrayList groupStarts = new IntArrayList();
+    /** The index of the first row of each peer group, followed by the number of rows. */
+    private final IntArrayList groupStarts = new IntArrayList();
 
- /** The rows of the frame of row {@code i} are those from {@code starts[i]} up to, but without, {@code ends[i]}. */
+    /** The rows of the frame of row {@code i} are those from {@code starts[i]} up to, but without, {@code ends[i]}. */
     record Frames(int[] starts, int[] ends) {}
 
     WindowPartition(int rowCount, IntFunction<Row> sortKeys) {
- this.rowCount = rowCount;
- this.sortKeys = sortKeys;
- }
+        this.rowCount = rowCount;
+        this.sortKeys = sortKeys;
+    }
 
- int getGroupNumber(int index) {
- if (groupNumbers == null) {
- groupNumbers = new int[rowCount];
- Row previous = null;
- for (int position = 0; position < rowCount; position++) {
- Row keys = sortKeys.apply(position);
- if (Values.compare(previous, keys) != 0) { groupStarts.add(position); }
- groupNumbers[position] = groupStarts.size() - 1;
- previous = keys;
- }
- groupStarts.add(rowCount);
- }
- return groupNumbers[index];
- }
+    int getGroupNumber(int index) {
+        if (groupNumbers == null) {
+            groupNumbers = new int[rowCount];
+            Row previous = null;
+            for (int position = 0; position < rowCount; position++) {
+                Row keys = sortKeys.apply(position);
+                if (Values.compare(previous, keys) != 0) {
+                    groupStarts.add(position);
+                }
+                groupNumbers[position] = groupStarts.size() - 1;
+                previous = keys;
+            }
+            groupStarts.add(rowCount);
+        }
+        return groupNumbers[index];
+    }
 
- /** Returns the index of the first row of the peer group {@code groupNumber}, which derives from {@link #getGroupNumber} and may lie outside the partition. */
+    /** Returns the index of the first row of the peer group {@code groupNumber}, which derives from {@link #getGroupNumber} and may lie outside the partition. */
     int getGroupStart(long groupNumber) {
         return groupStarts.getInt(Math.clamp(groupNumber, 0, groupStarts.size() - 1));
     }
@@ -55,7 +56,7 @@ final class WindowPartition {
      *     last two are the sort key with those offsets applied.
      */
     Frames computeFrames(WindowFrame frame, boolean descending, List<@Nullable Object[]> operands) {
-        
+
         Frames frames = new Frames(new int[rowCount], new int[rowCount]);
         for (int index = 0; index < rowCount; index++) {
             frames.starts[index] = findEdge(frame.unit(), frame.start(), 0, index, descending, operands);
@@ -67,8 +68,13 @@ final class WindowPartition {
 
     /** {@code side} is 0 for the start, and 1 for the index after the end. */
     private int findEdge(
-            WindowFrame.Unit unit, WindowFrame.Edge edge, int side, int index, boolean descending, List<@Nullable Object[]> operands) {
-        
+            WindowFrame.Unit unit,
+            WindowFrame.Edge edge,
+            int side,
+            int index,
+            boolean descending,
+            List<@Nullable Object[]> operands) {
+
         if (edge == WindowFrame.Edge.UNBOUNDED_PRECEDING || edge == WindowFrame.Edge.UNBOUNDED_FOLLOWING) {
             return side * rowCount;
         }
@@ -85,7 +91,8 @@ final class WindowPartition {
     }
 
     /** Returns the index of the first row that sorts after {@code value}, or for the start also with it. */
-    private static int findValue(Object value, int side, int currentIndex, boolean descending, List<@Nullable Object[]> operands) {
+    private static int findValue(
+            Object value, int side, int currentIndex, boolean descending, List<@Nullable Object[]> operands) {
         int low = 0;
         for (int high = operands.getFirst().length; low < high; ) {
             int middle = (low + high) >>> 1;

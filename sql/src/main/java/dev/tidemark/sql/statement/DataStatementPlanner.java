@@ -22,6 +22,7 @@ import dev.tidemark.sql.ddl.EmptyWrites;
 import dev.tidemark.sql.explain.PlanPrinter;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.function.TypeFunctions;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -164,6 +165,7 @@ final class DataStatementPlanner {
                         Repeatability.breakAllTies(context.getPlanning(), query.relation()),
                         query.outputs());
                 Plans.checkIndependentOfTime(plan, "SUBSCRIBE to a query");
+                TypeFunctions.checkListsNoLabels(plan);
                 boolean dependsOnColumnLists = context.getSchemaTracker().dependsOnColumnLists(subscribe.query());
                 Map<Integer, Set<Integer>> usedColumns = context.getNamedColumns(dependsOnColumnLists);
                 if (context.getSchemaTracker().hasImplicitColumns()) {

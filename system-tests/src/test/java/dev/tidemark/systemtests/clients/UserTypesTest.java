@@ -197,6 +197,7 @@ class UserTypesTest extends ThreeNodeFixture {
                 assertSqlState(() -> executeAll(connection, "ALTER TYPE dock ADD VALUE 'east'"), "0A000");
                 executeAll(connection, "DROP MATERIALIZED VIEW derived");
             }
+            assertSqlState(() -> executeAll(connection, "SUBSCRIBE (SELECT enum_last(NULL::dock))"), "0A000");
         }
     }
 
