@@ -127,6 +127,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
             throw new UncheckedIOException("opening the worker directory " + options.directory() + " failed", e);
         }
         transport.register(WorkerProtocol.READ, worker.reads::read, worker.reads.getResponseBudget());
+        transport.register(WorkerProtocol.READ_BLOCK, worker.reads::readBlock, worker.reads.getResponseBudget());
         transport.register(LookUpProtocol.LOOK_UP, worker.reads::lookUp);
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);

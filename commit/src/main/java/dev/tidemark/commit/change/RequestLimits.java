@@ -11,6 +11,9 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
     /** Keeps the sequencer's time per request, and the replication time of an entry, to a few milliseconds. */
     public static final RequestLimits DEFAULT = new RequestLimits(8192, 1 << 20, 256 << 10);
 
+    /** For a restore. The log takes a few chunks in each sync, and no small commit waits behind them. */
+    public static final RequestLimits BULK_LOAD = new RequestLimits(8192, 1 << 20, 1 << 20);
+
     /**
      * Returns what the rows of COPY may take before they count against {@link #createBudget}. The sequencer checks their keys by
      * hash, whereas concurrent stages with interleaved keys would make each other catch up.

@@ -25,6 +25,10 @@ public final class WorkerProtocol {
     public static final Endpoint<ReadRequest, ReadResponse> READ =
             Endpoint.of("worker.read", Lane.INTERACTIVE, ReadRequest.class, ReadResponse.class);
 
+    /** Answers like {@link #READ}, with the updates of {@link RowBlock#packPage}. */
+    public static final Endpoint<ReadRequest, ReadResponse> READ_BLOCK =
+            Endpoint.of("worker.read-block", Lane.BULK, ReadRequest.class, ReadResponse.class);
+
     /** Answers with {@link Rows} that hold at most one row: a staged insertion whose key would not be unique. */
     public static final Endpoint<ValidateStage, ReadResponse> VALIDATE_STAGE =
             Endpoint.of("worker.validate-stage", Lane.BULK, ValidateStage.class, ReadResponse.class);

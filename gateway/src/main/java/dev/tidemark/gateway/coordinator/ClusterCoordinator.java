@@ -72,6 +72,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     /** The coordinator is not ready until {@code isNodeAccepted} says that the cluster has accepted its node. */
     public ClusterCoordinator(
             int nodeId,
+            RequestLimits limits,
             QueryResources resources,
             Transport transport,
             LeaderClient leader,
@@ -80,7 +81,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
         this(
                 TransactionServices.create(
                         nodeId,
-                        RequestLimits.DEFAULT,
+                        limits,
                         resources,
                         ClusterClient.create(Platform.SYSTEM, LeaderCaller.of(leader)),
                         transport,

@@ -35,6 +35,14 @@ public final class SystemWrites {
         return createWrite(tableId, rows, false);
     }
 
+    /** As {@link #createInsertion}, for inputs whose only value is the row. It therefore keeps its encoding. */
+    public static Statement createNestedInsertion(int tableId, UpdateCursor inputs) {
+        Plan input = new Plan.Input(List.of(SqlType.RECORD));
+        Expression row = new Expression.Column(0, SqlType.RECORD);
+        return new Statement(
+                catalog -> compileWrite(input, NO_ROW, row, tableId, catalog), StatementContext.EMPTY, inputs);
+    }
+
     private static Statement createWrite(int tableId, UpdateCursor rows, boolean inserts) {
         Function<Catalog, ExecutablePlan> planner = catalog -> {
             Plan input = new Plan.Input(catalog.getTable(tableId).getColumnTypes());

@@ -8,6 +8,7 @@ import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.LookUpTarget;
 import dev.tidemark.commit.protocol.RangeCount;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
@@ -353,6 +354,23 @@ public final class ClusterSource implements PartitionedSource {
             }
         }
         return counts;
+    }
+
+    /** Returns all rows of {@code table} at {@code timestamp}, in batches of {@link RowBlock#packPage}. */
+    public UpdateCursor readBlocks(TableDefinition table, long timestamp) {
+        ReadSpec spec = ReadSpec.of(table.id(), KeyCondition.ALL);
+        int columnCount = table.columns().size();
+        return createCursor(
+                new WorkerCall(
+                        context,
+                        ContiguousSet.closedOpen(0, context.topology().get().getPartitionCount()),
+                        true,
+                        (worker, cursors, _) -> transport.call(
+                                worker,
+                                WorkerProtocol.READ_BLOCK,
+                                new WorkerProtocol.ReadRequest(spec, cursors, null, timestamp, false, columnCount),
+                                WorkerProtocol.READ_TIMEOUT_MILLIS)),
+                false);
     }
 
     /** Starts to read the pages of one partition that {@code requests} describes. The next page is always requested ahead. */

@@ -1,6 +1,7 @@
 package dev.tidemark.server.admin;
 
 import com.google.common.base.Throwables;
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.ClusterReport;
 import dev.tidemark.commit.control.ControlProtocol;
@@ -151,6 +152,7 @@ public final class AdminClient implements AutoCloseable {
         getReport();
         ClusterCoordinator coordinator = new ClusterCoordinator(
                 OWN_NODE_ID,
+                RequestLimits.BULK_LOAD,
                 QueryResources.createStandalone(),
                 transport,
                 leader,

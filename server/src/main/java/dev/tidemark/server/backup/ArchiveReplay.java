@@ -7,11 +7,13 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeRow;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.disk.Volume;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.server.archive.ArchivedRange;
@@ -30,7 +32,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The state at one timestamp, rebuilt on the local disk by the workers' own code from a base backup and the archived log. */
 final class ArchiveReplay implements BackupSource {
@@ -95,22 +96,16 @@ final class ArchiveReplay implements BackupSource {
     }
 
     @Override
-    public UpdateCursor readRows(TableDefinition table) {
+    public UpdateCursor readBlocks(TableDefinition table) {
         List<Update> partialOutcomes = table.kind() == TableKind.OUTCOMES ? readPartialOutcomes(table) : List.of();
         UpdateCursor rows = replicas.readRows(table.id(), timestamp);
         UpdateCursor lastRows = UpdateCursor.of(partialOutcomes);
-        return new UpdateCursor() {
-            @Override
-            public @Nullable List<Update> next() {
-                List<Update> page = rows.next();
-                return page != null ? page : lastRows.next();
-            }
-
-            @Override
-            public void close() {
-                rows.close();
-            }
-        };
+        return Cursors.create(
+                () -> {
+                    List<Update> page = rows.next() instanceof List<Update> next ? next : lastRows.next();
+                    return page == null ? null : RowBlock.packPage(page);
+                },
+                rows::close);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -59,13 +60,22 @@ final class BackupFile {
 
     /** Fails unless {@code file} is complete and its rows match its digests. */
     static Summary verifyFile(Path file) throws IOException {
+        try (InputStream contents = Files.newInputStream(file)) {
+            return verifyContents(file, contents);
+        }
+    }
+
+    /** The same for the {@code contents} of {@code file}. */
+    static Summary verifyContents(Path file, InputStream contents) throws IOException {
         Map<Integer, TableDigest> digests = new ConcurrentHashMap<>();
         Summary summary;
         try (ParallelTasks tasks = createBlockTasks()) {
             summary = readBlocks(
                     file,
+                    contents,
                     block -> tasks.submitTask(
-                            block.byteCount(), () -> TableDigest.addRows(digests, block.tableId(), block.rows())));
+                            block.byteCount(),
+                            () -> TableDigest.addRows(digests, block.tableId(), block.toRowBlock())));
             tasks.awaitTasks();
         }
         summary.header().listTables().forEach(table -> digests.putIfAbsent(table.id(), TableDigest.EMPTY));
@@ -76,7 +86,14 @@ final class BackupFile {
 
     /** Passes all blocks to {@code listener} in order. It checks their checksums, and returns the file's digests unchecked. */
     static Summary readBlocks(Path file, BlockListener listener) throws IOException {
-        try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+        try (InputStream contents = Files.newInputStream(file)) {
+            return readBlocks(file, contents, listener);
+        }
+    }
+
+    private static Summary readBlocks(Path file, InputStream contents, BlockListener listener) throws IOException {
+        DataInputStream input = new DataInputStream(new BufferedInputStream(contents));
+        try {
             checkContents(file, input.readInt() == MAGIC, "it is no Tidemark backup");
             int version = input.readInt();
             checkContents(

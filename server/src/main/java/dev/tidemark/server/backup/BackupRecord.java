@@ -2,9 +2,9 @@ package dev.tidemark.server.backup;
 
 import com.github.luben.zstd.Zstd;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.codec.Codec;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
@@ -35,6 +35,10 @@ public sealed interface BackupRecord {
 
         List<Row> rows();
 
+        default RowBlock toRowBlock() {
+            return RowBlock.packRows(rows());
+        }
+
         /** Returns the approximate size of the rows' encodings. */
         int byteCount();
 
@@ -52,21 +56,24 @@ public sealed interface BackupRecord {
         }
     }
 
-    /** {@code data} is a zstd frame that holds an encoded {@link Rows} of {@code byteCount} bytes. */
+    /** {@code data} is a zstd frame that holds a {@link RowBlock} of {@code byteCount} bytes. */
     @Tag(1)
     record CompressedRows(int tableId, int byteCount, Bytes data) implements BackupRecord, Block {
         private static final int COMPRESSION_LEVEL = 1;
-        private static final Codec<Rows> CODEC = Codec.of(Rows.class);
 
-        static CompressedRows compressRows(Rows rows) {
-            byte[] encoded = CODEC.encode(rows);
-            return new CompressedRows(
-                    rows.tableId(), encoded.length, Bytes.wrap(Zstd.compress(encoded, COMPRESSION_LEVEL)));
+        static CompressedRows compressBlock(int tableId, RowBlock block) {
+            byte[] packed = block.data().getArray();
+            return new CompressedRows(tableId, packed.length, Bytes.wrap(Zstd.compress(packed, COMPRESSION_LEVEL)));
+        }
+
+        @Override
+        public RowBlock toRowBlock() {
+            return new RowBlock(Bytes.wrap(Zstd.decompress(data.getArray(), byteCount)));
         }
 
         @Override
         public List<Row> rows() {
-            return CODEC.decode(Zstd.decompress(data.getArray(), byteCount)).rows();
+            return toRowBlock().unpackRows();
         }
     }
 

@@ -3,12 +3,10 @@ package dev.tidemark.server.backup;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.dataflow.source.DataSource;
-import dev.tidemark.dataflow.source.KeyCondition;
-import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
+import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.server.support.Polling;
@@ -21,7 +19,7 @@ final class BackupSnapshot implements BackupSource, AutoCloseable {
 
     private final BackupRecord.Header header;
     private final ClusterCoordinator coordinator;
-    private final DataSource source;
+    private final ClusterSource source;
     private final HistoryHold hold;
 
     /** The snapshot includes every transaction that committed before this call. */
@@ -44,8 +42,8 @@ final class BackupSnapshot implements BackupSource, AutoCloseable {
     }
 
     @Override
-    public UpdateCursor readRows(TableDefinition table) {
-        return source.read(ReadSpec.of(table.id(), KeyCondition.ALL), header.timestamp());
+    public UpdateCursor readBlocks(TableDefinition table) {
+        return source.readBlocks(table, header.timestamp());
     }
 
     @Override

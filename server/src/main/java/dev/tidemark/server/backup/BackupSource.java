@@ -1,6 +1,7 @@
 package dev.tidemark.server.backup;
 
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.TableDefinition;
 
@@ -8,8 +9,8 @@ import dev.tidemark.sql.catalog.TableDefinition;
 interface BackupSource {
     BackupRecord.Header getHeader();
 
-    /** Returns the rows of {@code table}, with all of its columns. */
-    UpdateCursor readRows(TableDefinition table);
+    /** Returns the rows of {@code table}, with all of its columns, in batches of {@link RowBlock#packPage}. */
+    UpdateCursor readBlocks(TableDefinition table);
 
     /** Returns a horizon that covers every outcome that the reads so far may have lacked. */
     OutcomeHorizon readOutcomeHorizon();

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class DroppedColumns {
     private DroppedColumns() {}
 
-    /** Returns the function that replaces the dropped columns of a row of {@code table} with NULL. */
-    static UnaryOperator<Row> createRowEraser(TableDefinition table) {
+    /** Returns the function that replaces the dropped columns of a row of {@code table} with NULL, or null if it has none. */
+    static TableScanner.@Nullable RowConverter createRowEraser(TableDefinition table) {
         int[] positions = listPositions(table);
         if (positions.length == 0) {
-            return UnaryOperator.identity();
+            return null;
         }
         return row -> {
             @Nullable Object[] values = row.getValues().clone();

@@ -68,8 +68,8 @@ final class Restoration {
         new RowLoader(writer, targetOutcomes::listInsertableRows).loadFile(file);
         writer.rebuildMissingKeys(saved);
         try (BackupSnapshot snapshot = new BackupSnapshot(client, coordinator)) {
-            if (!new TableScanner(snapshot, _ -> {})
-                    .scanTables(backup.header().listTables(), _ -> row -> row)
+            if (!new TableScanner(snapshot, (_, _) -> {})
+                    .scanTables(backup.header().listTables(), _ -> null)
                     .equals(backup.digests())) {
                 throw new OperatorException("the restored rows differ from the backup; restore into a new cluster");
             }

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the transactions of a restore. Any thread may call any method. */
@@ -43,7 +44,8 @@ final class RestoreWriter {
 
     /** Releases up to 0.3.0 could store rows that violate a unique constraint. Those get their keys from {@link #rebuildMissingKeys}. */
     void insertRows(int tableId, List<List<Row>> blocks) {
-        Supplier<Statement> insertion = () -> SystemWrites.createInsertion(tableId, openCursor(blocks));
+        Supplier<Statement> insertion =
+                () -> SystemWrites.createNestedInsertion(tableId, openCursor(blocks, row -> Row.of(row)));
         try {
             commitStatement(insertion);
         } catch (SqlException failure) {
@@ -57,7 +59,7 @@ final class RestoreWriter {
 
     /** Nothing else may remove {@code rows} meanwhile. */
     void deleteRows(int tableId, List<Row> rows) {
-        commitStatement(() -> SystemWrites.createDeletion(tableId, openCursor(List.of(rows))));
+        commitStatement(() -> SystemWrites.createDeletion(tableId, openCursor(List.of(rows), row -> row)));
     }
 
     void rebuildMissingKeys(Catalog saved) {
@@ -106,14 +108,14 @@ final class RestoreWriter {
     }
 
     /** Accesses each element of {@code blocks}, which may be a view that decompresses it, only when it is needed. */
-    private static UpdateCursor openCursor(List<List<Row>> blocks) {
+    private static UpdateCursor openCursor(List<List<Row>> blocks, UnaryOperator<Row> converter) {
         Iterator<List<Row>> remaining = blocks.iterator();
         return new UpdateCursor() {
             @Override
             public @Nullable List<Update> next() {
                 return remaining.hasNext()
                         ? remaining.next().stream()
-                                .map(row -> new Update(row, 1))
+                                .map(row -> new Update(converter.apply(row), 1))
                                 .toList()
                         : null;
             }

@@ -1,5 +1,7 @@
 package dev.tidemark.server.backup;
 
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -12,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads tables one after another, each from all partitions at once, and processes their pages on all cores.
+ * Reads several tables at a time, each from all partitions at once, and processes their pages on all cores.
  *
  * @param consumer is called by several threads at the same time
  */
@@ -26,8 +29,10 @@ record TableScanner(BackupSource source, BlockConsumer consumer) {
 
     private static final int MAX_BLOCK_BYTES = 512 << 10;
 
+    static final int MAX_CONCURRENT_TABLE_COUNT = 4;
+
     interface BlockConsumer {
-        void acceptBlock(BackupRecord.Rows rows) throws IOException;
+        void acceptBlock(int tableId, RowBlock block) throws IOException;
     }
 
     interface RowConverter {
@@ -36,48 +41,55 @@ record TableScanner(BackupSource source, BlockConsumer consumer) {
         Row convertRow(Row row);
     }
 
-    /** Passes the converted rows to the consumer, and returns their digests by table id. */
+    /** Passes the converted rows to the consumer, and returns their digests by table id. A null converter keeps all rows. */
     Map<Integer, TableDigest> scanTables(
-            List<TableDefinition> tables, Function<TableDefinition, RowConverter> converters) throws IOException {
+            List<TableDefinition> tables, Function<TableDefinition, @Nullable RowConverter> converters)
+            throws IOException {
         Map<Integer, TableDigest> digests = new ConcurrentHashMap<>();
-        try (ParallelTasks tasks = BackupFile.createBlockTasks()) {
+        tables.forEach(table -> digests.put(table.id(), TableDigest.EMPTY));
+        AtomicInteger finishedCount = new AtomicInteger();
+        try (ParallelTasks scans = new ParallelTasks(MAX_CONCURRENT_TABLE_COUNT, MAX_CONCURRENT_TABLE_COUNT)) {
             for (TableDefinition table : tables) {
-                digests.put(table.id(), TableDigest.EMPTY);
-                scanTable(table, converters.apply(table), tasks, digests);
-                if (table.kind() == TableKind.BASE) {
-                    System.err.printf(
-                            "read %,d rows of table %d of %d%n",
-                            Objects.requireNonNull(digests.get(table.id())).rowCount(), digests.size(), tables.size());
-                }
+                scans.submitTask(1, () -> {
+                    scanTable(table, converters.apply(table), digests);
+                    if (table.kind() == TableKind.BASE) {
+                        System.err.printf(
+                                "read %,d rows of table %d of %d%n",
+                                Objects.requireNonNull(digests.get(table.id())).rowCount(),
+                                finishedCount.incrementAndGet(),
+                                tables.size());
+                    }
+                });
             }
+            scans.awaitTasks();
         }
         return digests;
     }
 
-    private void scanTable(
-            TableDefinition table, RowConverter converter, ParallelTasks tasks, Map<Integer, TableDigest> digests)
+    private void scanTable(TableDefinition table, @Nullable RowConverter converter, Map<Integer, TableDigest> digests)
             throws IOException {
-        try (UpdateCursor cursor = source.readRows(table)) {
+        try (UpdateCursor cursor = source.readBlocks(table);
+                ParallelTasks tasks = BackupFile.createBlockTasks()) {
             while (cursor.next() instanceof List<Update> page) {
-                long byteCount = page.stream()
-                        .mapToLong(update -> update.row().getEncoded().length)
-                        .sum();
-                tasks.submitTask(byteCount, () -> {
-                    for (List<Row> rows : splitPage(page, converter)) {
-                        TableDigest.addRows(digests, table.id(), rows);
-                        consumer.acceptBlock(new BackupRecord.Rows(table.id(), rows));
-                    }
-                });
+                RowBlock stored = RowBlock.fromPackedPage(page);
+                if (stored.data().getLength() > 0) {
+                    tasks.submitTask(stored.data().getLength(), () -> {
+                        for (RowBlock block : converter == null ? List.of(stored) : convertBlock(stored, converter)) {
+                            TableDigest.addRows(digests, table.id(), block);
+                            consumer.acceptBlock(table.id(), block);
+                        }
+                    });
+                }
             }
+            tasks.awaitTasks();
         }
-        tasks.awaitTasks();
     }
 
-    private static List<List<Row>> splitPage(List<Update> page, RowConverter converter) {
+    private static List<RowBlock> convertBlock(RowBlock stored, RowConverter converter) {
         List<List<Row>> blocks = new ArrayList<>();
         int blockBytes = 0;
-        for (Update update : page) {
-            Row row = converter.convertRow(update.row());
+        for (Row storedRow : stored.unpackRows()) {
+            Row row = converter.convertRow(storedRow);
             if (row == null) {
                 continue;
             }
@@ -90,6 +102,6 @@ record TableScanner(BackupSource source, BlockConsumer consumer) {
             blocks.getLast().add(row);
             blockBytes += row.getEncoded().length;
         }
-        return blocks;
+        return Lists.transform(blocks, RowBlock::packRows);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.commit.control.GatewayStatus;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.Gateway;
@@ -47,7 +48,13 @@ final class GatewayRole implements AutoCloseable {
         this.registry = registry;
         Set<Meter> earlierMeters = Set.copyOf(registry.getMeters());
         coordinator = new ClusterCoordinator(
-                options.nodeId(), resources, transport, controller.getLeaderClient(), registry, controller::isAccepted);
+                options.nodeId(),
+                RequestLimits.DEFAULT,
+                resources,
+                transport,
+                controller.getLeaderClient(),
+                registry,
+                controller::isAccepted);
         gateway = Gateway.start(
                 options,
                 coordinator,

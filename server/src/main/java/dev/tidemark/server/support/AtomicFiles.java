@@ -21,16 +21,25 @@ public final class AtomicFiles {
         void writeTo(OutputStream output) throws IOException;
     }
 
+    /** The same, with access to the temporary file that {@code channel} writes. */
+    public interface ChannelContents {
+        void writeTo(FileChannel channel, Path temporaryFile) throws IOException;
+    }
+
     public static void write(Path file, String text) throws IOException {
         write(file, output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
     }
 
     public static void write(Path file, Contents contents) throws IOException {
+        write(file, (channel, _) -> contents.writeTo(Channels.newOutputStream(channel)));
+    }
+
+    public static void write(Path file, ChannelContents contents) throws IOException {
         Path directory = Files.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
         Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".tmp");
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-            contents.writeTo(Channels.newOutputStream(channel));
+            contents.writeTo(channel, temporaryFile);
             channel.force(true);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {

@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the tasks of one submitting thread on a pool, and bounds the bytes that unfinished tasks hold. After a failure, no further task starts. */
+/** Runs tasks on a pool, and bounds the bytes that unfinished tasks hold. After a failure, no further task starts. */
 public final class ParallelTasks implements AutoCloseable {
     private final ExecutorService pool;
     private final int maxBytes;

@@ -7,6 +7,7 @@ import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpBatch;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResults;
+import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.commit.protocol.StorageProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
@@ -145,6 +146,15 @@ public final class ReadService implements AutoCloseable {
                         response instanceof WorkerProtocol.HistoryDiscarded(long since) && since <= request.timestamp()
                                 ? new WorkerProtocol.Unavailable("the history starts at " + since)
                                 : response);
+    }
+
+    /** Handles {@link WorkerProtocol#READ_BLOCK} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> readBlock(WorkerProtocol.ReadRequest request) {
+        return read(request)
+                .thenApply(response -> response instanceof WorkerProtocol.Rows rows
+                        ? new WorkerProtocol.Rows(
+                                RowBlock.packPage(rows.updates()), List.of(), rows.unfinished(), rows.scannedRowCount())
+                        : response);
     }
 
     private CompletableFuture<WorkerProtocol.ReadResponse> readAtTimestamp(WorkerProtocol.ReadRequest request) {
