@@ -49,3 +49,17 @@ pgJDBC's `autosave` causes by itself; an error before `BEGIN; SET LOCAL id` in a
 - **Rejected: an id that survives the rollback.** It would name unrelated writes after a nested transaction was abandoned, and a look-up would call that request committed.
 - **Rejected: opening a request.** BEGIN can fail under overload, and a pool that follows the manual sends no RESET. Its writes without an id would fail for the life of the connection.
 - **Not decidable.** Behind a pooler that is not recognized, the rest of a split request arrives on another connection, as the messages of any other client. Only BEGIN keeps it on one connection, as for any setting in PostgreSQL. The manual and the README require that form there.
+
+## Other poolers
+
+No rule of the server closes that case by default. The second part of a split request is a write without an id on a session that has seen no id, and the first part is a complete request of the recommended form. Each must succeed
+on a direct connection, so only the recognition of the pooler could separate them.
+
+| Option | Why not |
+|---|---|
+| Accept an id outside BEGIN only from recognized drivers | In their source, Odyssey and PgCat send the startup parameters `user` and `database`, exactly as libpq does by default. That would refuse psycopg |
+| Report the status "in a transaction" while a request is open, which makes every pooler keep the connection | Drivers act on it: psycopg would turn its next transaction into a savepoint. The recommended form sends no RESET, so the connection would never return to the pool |
+| Refuse the writes without an id of all sessions of that user or address | It fails unrelated programs, and would need a call between gateways for each write |
+| Refuse ids outside BEGIN until a connection declares itself direct | It is complete, but breaks every program that follows the manual of 0.4.0 |
+
+The operator knows what the server cannot, so the setting `tidemark.pooled` applies PgBouncer's rules to a user or to the cluster. Without it, the case stays open.

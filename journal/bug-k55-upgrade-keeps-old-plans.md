@@ -27,8 +27,11 @@ exact `numeric(5,2) DEFAULT 1.23` of any release is stored alike, so it would re
 - Only clusters that ran 0.2.0 are affected. A `purgeTimestamp` above 1 shows that only after the release had run for a whole outcome retention, and the serving time is no evidence, because the new
   controller advances it before the step runs. Until they expire, though, the outcomes of its sessions are among the permanent ones, under names that start with a node id: one range read for each node.
 - A backup of 0.3.0 or 0.4.0 from such a young cluster has neither sign. At first, only a table with an unnamed NOT NULL constraint was recognized there. An independent tester, a model, widened that:
-  any such table, a view without named columns, or a second user with the id 0 now makes all tables doubtful. A backup with none of them is **still open**, as an expected failure in
-  `KnownRestoreIssuesTest`. It equals the backup of a new cluster, and refusing those would break every `numeric DEFAULT 0` that 0.4.0 has backed up.
+  any such table, a view without named columns, or a second user with the id 0 now makes all tables doubtful. A backup with none of them equals that of a new cluster, and stayed open
+  in the belief that refusing those would break every `numeric DEFAULT 0` that 0.4.0 has backed up.
+- That belief was wrong. Since 0.3.0 a default keeps its cast whenever the cast changes the value's representation, so `DEFAULT 0` is no constant and is never marked. **Every backup up to 0.4.0 is now doubtful**, and so is a cluster
+  that such a release has restored. The price is one SET DEFAULT for each correct literal such as `numeric DEFAULT 1.5` or `interval DEFAULT '1 hour'`, which the restore lists. `infinity` is exempt.
+  Refusing the restore itself until the operator decides would have stopped a recovery for one column.
 - A text default can have lost trailing spaces. Its catalog equals that of every correct text default, so it is not refused.
 
 **Cost.** Every materialized view is rebuilt once, and reads are slower until then. `ViewDefinition` has two more stored components, and `ColumnDefinition` one.

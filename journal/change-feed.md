@@ -34,8 +34,32 @@ so an insertion could precede the deletion of the same visible key. Deletions no
 PostgreSQL then found that a transaction which also unpublished or dropped its table lost its writes, and that a publication without `truncate` sent its deletions. The first is fixed,
 and the second refused.
 
-**Still different:** the log has net changes, so a row that one transaction inserts and deletes is never sent. Debezium's outbox pattern does that. Sending it would need the
-statements' changes in the log, or `pg_logical_emit_message`.
+## Rows that a transaction inserts and deletes
+
+The log has net changes, so the first version never sent such a row. That lost every event of Debezium's usual outbox. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Refuse the transaction | No loss, but an outbox cannot work |
+| Log every statement's changes of published tables | Exactly PostgreSQL, but Debezium publishes all tables, so each batch with a repeated key would pay. The feed would also have to drop the matching net changes, within a stream of constant memory |
+| Extra entries in the table's own history | Holds come for free, but five readers of the history must skip them, and a staged commit would need a memtable entry at the timestamp of its layer |
+| **Only the lifetimes of those rows, in a hidden table without rows** | They sum to nothing, so the net changes stay as they are and the feed only adds messages. Holds, checkpoints, moves and the archive treat the table like any other |
+
+They are sent after the net deletions and updates, when their keys are free. If a row has the same key before and after the transaction, it is deleted first and inserted again last,
+so each message applies to a consumer's copy. All entries of a transaction are in one partition, which keeps their order without a merge.
+
+A fold can change which rows a DELETE removes, so the sequencer derives the entries of a small transaction, from the repeated keys that it already decodes. A transaction of one statement, or without a publication, runs
+no new code. A stage only sums updates, so the gateway derives its entries before each attempt, and retracts the previous ones. A statement that keeps no updates in memory keeps those of the keys that earlier ones wrote.
+
+**Not sent:** the intermediate versions of a row that survives, and a row that one statement inserts in WITH and removes by its own cascade.
+
+## Rewrites
+
+A rewrite copies the rows into a table with a new id, which the feed would send as insertions. Sending deletions and insertions instead would publish an outbox's old events again, and PostgreSQL sends nothing.
+The catalog now records each replacement's first id, and the feed skips the net changes of a published table's replacement at the timestamp of its creation. The writes that follow in that transaction are
+part of those net changes, so the gateway stages them as entries of the hidden table too. A write to a version of the table that is never committed has no Relation message, and is refused.
+
+Debezium, restarted after a rewrite from `text` to `int`, delivered an earlier `'03'` as 3. It does the same with PostgreSQL 18.
 
 ## The limit
 
@@ -68,6 +92,22 @@ Of its CPU time of 1.6 µs for each change, 0.5 was the session's thread, mostly
 These do not show whether the p99 rises by at most a tenth. They made me check the event loops: a stream left its loop once for each window, but returned to it after eight waits for pages, and then
 encoded there. It now leaves before each transaction, and counts run in the pool that yields to small reads. Neither change was measured by itself. In a burst of 200,000 events/s with as many expiring, beside
 the reload of the holds, the consumer was up to 3.8 s behind.
+
+## On a quiet machine
+
+Nine nodes on 32 vCPUs with the tables and rates of scale 1, at commit 467f08b1. `workload run feed` followed all tables. The runs alternated, with 15 s of steady load each; steal was at most 0.3 cores.
+
+| | Without a consumer | With one, at 110,000 changes/s |
+|---|---|---|
+| Correction p99, ms | 6.18; 6.50; 5.89 | 5.95; 6.46; 6.02 |
+| Greatest lag of a commit, ms | | 70; 68; 62 |
+
+In one run with a burst of 200,000 events/s, the consumer received 464,000 changes/s and was at most 97 ms behind. So the burst had not caused the earlier 3.8 s.
+A large transaction does: the sweep of 5 million rows ended 4.4 s after its commit, and delayed the commits behind it as long.
+`bin/feed-rate` with 2 million rows gave 1,276,000, 969,000 and 987,000 changes/s for inserts, 359,000, 356,000 and 368,000 for updates of one row, which take three messages each, and 1,302,000, 1,290,000 and 1,318,000 for a sweep.
+
+**What stands in the way.** The protocol has one message for each row, in one ordered stream, so a lag of 1 s behind that sweep needs over 5 million messages/s. The session's thread alone is bound near 2 million,
+and both clients stayed near 1.2 million. Sending a range deletion as one message would need a consumer that no standard tool has.
 
 ## Checks outside CI
 

@@ -11,7 +11,7 @@
 
 A tester (a model) replayed 18,600 commits under faults, with deferred checks and cascades of 40,000 rows, and found no orphan and no lost row.
 
-Known differences: `ON UPDATE CASCADE` does not copy a change between equal values, such as `1.0` to `1.000`.
+At first `ON UPDATE` ignored a change between equal values, such as `1.0` to `1.000`. PostgreSQL compares the representations of a parent's key, so CASCADE, SET NULL and RESTRICT now do too. Groups and counts still use equality.
 
 | Measured once, with 300,000 parents | Three nodes | PostgreSQL 18, one node |
 |---|---|---|
