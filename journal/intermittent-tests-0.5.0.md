@@ -25,3 +25,7 @@ The test accepts only lost connections and busy slots. Its consumer now reports 
 
 This failed once at a load average of 130. The command's first call has a timeout of 2.5 s, which includes loading its own networking code. A longer timeout would still end at the
 handshake's 3 s. The first query now asks the nodes that have not answered once more, so a node that hangs delays the command by 5 s instead of 2.5.
+
+## `PlannerRobustnessTest`: 20,000 statements took over 60 s
+
+The timeout is meant to catch exponential planning, but one test applied it to the sum of 20,000 statements, and took 76 s at a load average of 180. That test now has the same 60 s in its thread's CPU time.

@@ -100,3 +100,14 @@ At a load average of 170, the unpatched `RejoinGateTest` failed once while it se
 | `rule-8-*` | Duplicate checks and fences cover entries in flight, and every id that shares an outcome row |
 | `rule-9-*` | A restarted log replica does not vote until it knows that it lacks nothing that it acknowledged |
 | `log-*` | The safety arguments of the log's gate and membership, its progress, and the transfer from a slow leader |
+
+## Before release 0.5.0
+
+One run of all 167 patches detected 163, and showed four that had decayed:
+
+| Patch | Result | Cause and change |
+|---|---|---|
+| `encoding-indexes-old-value` | Survived | The patched method had got another caller, `keepsColumns`, which `LogFormatTest` did not call. It now does |
+| `row-fold-changed-guard` | Survived | No round of the seeded mix changed both a row and what its guard had read. `RowFoldTest` has a second mix of only such writes |
+| `transaction-lost-update` | Did not compile | It still applied, but named a variable that no longer exists. `git apply --check` cannot notice that |
+| `range-erased-timestamp` | No result | It makes merges repeat forever, and wrote 24 GB. It now names the one test that fails at once |

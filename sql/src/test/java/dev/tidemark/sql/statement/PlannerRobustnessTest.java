@@ -7,6 +7,9 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.plan.StatementPlan;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +47,12 @@ class PlannerRobustnessTest {
 
     private final PlannerFixture fixture = PlannerFixture.createFreight();
 
+    /** Its many statements are bounded in CPU time, which does not grow with the load of the machine. */
     @Test
+    @Timeout(900)
     void mutatedStatementsArePlannedOrRefused() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startCpuNanos = threads.getCurrentThreadCpuTime();
         SplittableRandom random = new SplittableRandom(Long.getLong("sql.firstSeed", 1));
         List<String> vocabulary = SEED_STATEMENTS.stream()
                 .flatMap(text -> Stream.of(text.split(" ")))
@@ -78,6 +85,8 @@ class PlannerRobustnessTest {
         assertThat(countsByOutcome)
                 .containsKeys("no er", "42601", "42703", "42803", "0A000")
                 .doesNotContainKey("XX000");
+        assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startCpuNanos))
+                .isLessThan(Duration.ofSeconds(60));
     }
 
     static Stream<Named<String>> listOversizedStatements() {
