@@ -40,6 +40,12 @@ public record DeltaLayer(List<Run> runs, KeyspaceOptions options, long timestamp
                 mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing);
     }
 
+    /** Like {@link #openCursor} for a keyspace that is not time-ordered, but each move takes a bounded time. */
+    Cursor openBoundedCursor(DeltaCursor.UnchangedValues unchangedValues) {
+        return new DeltaCursor(
+                mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing, unchangedValues);
+    }
+
     /** Returns a cursor whose values are the summed deltas themselves. */
     public Cursor openDeltaCursor() {
         return new DeltaCursor(mergeRuns(runs), options.kind(), timestamp, false);

@@ -57,11 +57,12 @@ public final class Snapshot {
     /** Returns the cursor of {@link #openCursor} without the layers that end at or before {@code afterTimestamp}. */
     Cursor openCursorAfter(long afterTimestamp) {
         List<Cursor> cursors = new ArrayList<>(layers.size());
-        for (Layer layer : layers) {
+        for (int index = 0; index < layers.size(); index++) {
+            Layer layer = layers.get(index);
             if (layer.getMinTimestamp() <= timestamp
                     && layer.getMaxTimestamp() > afterTimestamp
                     && (prefix == null || layer.mightContainPrefix(prefix))) {
-                Cursor visible = VisibleCursor.open(layer, timestamp, prefix);
+                Cursor visible = openVisibleCursor(index);
                 cursors.add(mask == null ? visible : mask.maskCursor(layer, visible));
             }
         }
@@ -141,6 +142,14 @@ public final class Snapshot {
             }
         }
         return sum;
+    }
+
+    /** The layer at {@code layerIndex} must start at or before the timestamp. */
+    private Cursor openVisibleCursor(int layerIndex) {
+        Layer layer = layers.get(layerIndex);
+        return layer instanceof DeltaLayer deltas && !deltas.options().isTimeOrdered()
+                ? deltas.openBoundedCursor(key -> kind instanceof ValueKind.Replacing ? get(key, layerIndex + 1) : null)
+                : VisibleCursor.open(layer, timestamp, prefix);
     }
 
     private static byte[] selectLaterKey(byte[] key, byte @Nullable [] candidate) {
