@@ -50,7 +50,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
             throws IOException {
         peerRoutes = config.peerRoutes();
         localAddress = config.address();
-        // Shards are off by default: at 2.5 times the peak day, 4 of them save 6% of the ordering thread's time and take
+        // Shards are off by default: at 2.5 times the peak day, 4 of them save 6% of the ordering thread's time and
+        // take
         // up to 0.4 cores each. With shorter queues they cost a fifth. Try them only if that thread is saturated.
         // See journal/sharded-tail.md.
         SequencerOptions options =

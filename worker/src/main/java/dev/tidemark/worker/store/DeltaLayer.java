@@ -43,7 +43,11 @@ public record DeltaLayer(List<Run> runs, KeyspaceOptions options, long timestamp
     /** Like {@link #openCursor} for a keyspace that is not time-ordered, but each move takes a bounded time. */
     Cursor openBoundedCursor(DeltaCursor.UnchangedValues unchangedValues) {
         return new DeltaCursor(
-                mergeRuns(runs), options.kind(), timestamp, options.kind() instanceof ValueKind.Replacing, unchangedValues);
+                mergeRuns(runs),
+                options.kind(),
+                timestamp,
+                options.kind() instanceof ValueKind.Replacing,
+                unchangedValues);
     }
 
     /** Returns a cursor whose values are the summed deltas themselves. */
