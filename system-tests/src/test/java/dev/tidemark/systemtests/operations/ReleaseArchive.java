@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The unpacked files of one node of an earlier release: {@code data}, and optionally {@code backup}. */
+/** The unpacked files of one node of an earlier release: {@code data}, and optionally {@code backup} and, since 0.5.0, {@code archive}. */
 record ReleaseArchive(Path directory) {
     /** Holds sound databases. Its subdirectory {@code damaged} holds those that a bug of their release has damaged, and {@code outcomes} one with result rows. */
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "releases").toAbsolutePath();
@@ -21,6 +21,11 @@ record ReleaseArchive(Path directory) {
 
     Path getBackup() {
         return directory.resolve("backup");
+    }
+
+    /** Returns the directory of the archive for point-in-time recovery. */
+    Path getLogArchive() {
+        return directory.resolve("archive");
     }
 
     /** Returns the checkpoint of partition 0. */

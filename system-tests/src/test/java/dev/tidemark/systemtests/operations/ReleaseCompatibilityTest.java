@@ -12,6 +12,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
@@ -53,6 +54,7 @@ class ReleaseCompatibilityTest {
         ReleaseArchive files = new ReleaseArchive(directory);
         files.unpackFiles(archive);
         boolean isFirstRelease = archive.endsWith("0.1.0.tar.gz");
+        boolean hasAdditions = Files.exists(files.getLogArchive());
         ThrowingConsumer<Connection> verifier =
                 isFirstRelease ? SampleDatabase::verifyFirstRelease : SampleDatabase::verify;
         try (TestCluster cluster = files.startCluster();
@@ -60,6 +62,10 @@ class ReleaseCompatibilityTest {
             verifier.accept(connection);
             if (!isFirstRelease) {
                 SampleDatabase.verifyOutcomes(connection);
+            }
+            if (hasAdditions) {
+                SampleDatabaseAdditions.verifySlot(connection);
+                SampleDatabaseAdditions.verify(connection);
             }
         }
         try (TestCluster cluster = TestCluster.start(1);
@@ -69,7 +75,24 @@ class ReleaseCompatibilityTest {
             if (!isFirstRelease && !archive.endsWith("0.2.0.tar.gz")) {
                 SampleDatabase.verifyOutcomes(connection);
             }
+            if (hasAdditions) {
+                SampleDatabaseAdditions.verify(connection);
+            }
         }
+    }
+
+    @Test
+    void replaysTheLogArchiveOfRelease5() throws Exception {
+        ReleaseArchive files = new ReleaseArchive(directory);
+        files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve("0.5.0.tar.gz"));
+        Path exported = directory.resolve("exported");
+
+        CommandResult.runTidemark("backup", "export", exported, "--until", "latest", "--archive", files.getLogArchive())
+                .getSuccessfulOutput();
+
+        assertThat(Archives.readTables(exported))
+                .containsKeys("parcels", "scans")
+                .isEqualTo(Archives.readTables(files.getBackup()));
     }
 
     /** A keyspace that is built again is complete only since a later timestamp, and rebuilt view storage has new ids. */
@@ -246,9 +269,13 @@ class ReleaseCompatibilityTest {
     @EnabledIfSystemProperty(named = "tidemark.release", matches = ".+")
     void recordRelease() throws Exception {
         ReleaseArchive files = new ReleaseArchive(directory);
-        try (TestCluster cluster = files.startCluster();
+        try (TestCluster cluster = files.startCluster("archive=" + Files.createDirectory(files.getLogArchive()));
                 Connection connection = cluster.connect()) {
             SampleDatabase.create(connection);
+            // The base backup holds the first part, and the archived log the second.
+            Archives.waitUntilRestorable(cluster);
+            SampleDatabaseAdditions.create(connection);
+            Archives.waitUntilRestorable(cluster);
             BackupTest.runBackupCommand("create", files.getBackup(), cluster).getSuccessfulOutput();
             waitUntilDurable(cluster);
         }
