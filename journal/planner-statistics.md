@@ -49,6 +49,26 @@ the order before any choice. Without ORDER BY it is that of the index that wins 
 | Shared cutoff | `page_50` | 12,240 | 4,111 |
 | Hints for long windows | `page_500`, 3 million | 120,240 | 21,508 |
 
+## Long offsets, intervals and seeks
+
+Measured on 3 million shipments with parameters, old and new alternately. The eight cores were shared with other heavy work (steal 0.1%), so only the rows and the first line's times are clear results.
+The changes were built together; each line names the one that its statement exercises.
+
+| Change | Statement | Rows before; after | ms before | ms after |
+|---|---|---|---|---|
+| One partition supplies a row before the window, and the replicas count the rows up to it | `page_500` | 21,508; 12,438 | 40.9, 29.8, 26.7 | 9.6, 13.7, 14.9 |
+| The same | `page_50` | 4,111; 2,482 | 10.4, 7.6, 4.9 | 4.2, 7.7, 9.9 |
+| An interval starts at its lower end, and its size follows the share of rows that came out | `region_page` | 3,851; 1,247 | 12.5, 13.5, 12.3 | 7.0, 10.6, 12.2 |
+| A hint breaks ties in the index's direction, and so needs no skip scan | `last_customers` | 659; 597 | 16.2, 11.2, 11.9 | 4.5, 8.6, 11.3 |
+| A skip scan seeks a group once, and fetches one row for it instead of three | `depots_in_use` | Equal | 13.9, 17.6, 9.5 | 6.7, 15.4, 15.6 |
+| The same | `view_last_pings` | Equal | 8.2, 10.3, 5.2 | 5.1, 10.7, 11.7 |
+
+The last change showed no gain above the noise. It stays because row fetches were a quarter of the samples of `depots_in_use`.
+
+**What stands in the way.** Indexes are local to the 12 partitions, so a read of first rows costs at least 12 seeks, and one of 100 groups 1,200: that was half of the samples of `depots_in_use`, and
+explains most of the 16 misses for rows. `EXISTS` could ask one partition first, but a plan does not say that any row of a group will do. A page above a join needs a round trip for its cutoff before
+the one for its rows. `SKIP LOCKED` does that twice, around its lock request.
+
 The times and the remaining misses are in [the manual](../docs/workload.md#statements).
 
 **Not done.** Rows are still stored whole. Views are maintained
