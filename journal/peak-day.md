@@ -129,13 +129,15 @@ Thinking about it showed a flaw, though: `LagDetector` compared frontiers, and a
 
 What are the figures of the release, with the full rate held for five minutes? The layout is that of the fourth run.
 
-## The next run
+The results are in [the second table](where-the-time-goes.md#second-table) and [the manual](../docs/performance-full-scale.md). The zone was lost while reads were still 27 s behind from the burst; corrections were current.
+Their p99 was 2.8 s in the worst second. A few took 5.9 s, probably a connect timeout after the socket's. When the returning workers replayed the log, ingest fell 1 s behind again. No partition moved.
 
-1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB. Only 6 gateways and one generator are needed during the load, which takes 6.5 minutes.
-2. **Before loading, start all nodes on `load --scale 0.01` and run `--steps probe:0.25,probe:1`.** If that p99 is above about 10 ms at 0.25, or the median steal above 0.3 cores, the goal cannot be measured: try again later. A busy loop does not reveal the steal; it appeared only with many wake-ups.
-3. Run `--steps 0.5,0.5,0.05,0.1,0.25,0.5,0.75,1,probe:1 --step-duration 12 --burst-rate 1000000`. The first two steps warm up. Reading the initial state takes up to 105 s, the steps 3 minutes, the held load with burst and sweep 7.5, and the verification 2.
-   The 6,000 read sessions carry 300,000 reads/s only at a mean of 20 ms or less. If step 1 falls behind, stop, and hold the highest rate that did not.
-4. Lose the zone last, because sessions do not return to its gateways. Cut it off before it loses power, since a machine that restarts at once resets its connections. Its nodes take up to 30 s to start, so restart them within 25 s, or partitions begin to move.
+## Repeating a run
+
+1. Layout: 3 log replicas, 12 workers, 18 gateways and 15 generators, a third of each role in each zone. Generators need 6 cores and 12 GB, and only one is needed during the load, which takes 6 minutes with 108 sessions.
+2. Measure each machine's steal under eight threads that sleep 0.3 ms and compute in turn; a busy loop does not reveal it. Give the log replicas the best machines, and then the workers.
+3. Run `--steps 0.25,0.5,0.5,probe:1,0.02,0.1,0.25,0.5,0.75,1 --step-duration 10 --read-sessions 12000 --burst-rate 1000000`. The first three steps warm up. Reading the initial state takes up to 105 s, and the verification 3 minutes.
+4. Lose the zone before the burst, whose backlog of reads lasts for minutes. Cut it off before it loses power, since a machine that restarts at once resets its connections. Its nodes take up to 30 s to start, so restart them within 25 s, or partitions begin to move.
 5. Attach a profiler only outside the measured steps.
 
-Not measured: the five minutes at the full rate, a zone that stays down until its partitions are copied, and larger ingest batches. Each client has its own connection, so nothing can combine a gateway's remaining packets.
+Not measured: more than 12 dedicated workers, a zone that stays down until its partitions are copied, gateways on the clients' hosts, and larger ingest batches. Each client has its own connection, so nothing can combine a gateway's remaining packets.

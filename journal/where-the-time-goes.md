@@ -70,3 +70,47 @@ With all three, a look-up spent 0.1 / 9.5 ms (p50 / p99) on its worker at 0.75, 
 No gain beyond the noise came from a threshold of 4 ms, hedging at twice the mean, 8 calls for timestamps instead of 3, sending look-ups and commits without batching, or polling without pacing.
 
 **Wrong guesses.** Replacing the machines with most steal looked useful, but steal moved between machines faster than one starts. The limit on bulk writes was blamed for the earlier burst, but its floor is about the burst's demand, and it reports that floor whenever the demand is lower.
+
+## Second table
+
+The build was f8c947d3, with those five changes. Steal was 0.13 cores at the median. **These machines had an older processor** (no AVX-512), on which a gateway used a fifth more user time for the same load. `SELECT 1` took 4.0 / 17 ms at the full rate. The run verified.
+The shares of the held load were sampled a minute after the burst, when the workers still used 5.9 cores instead of 5.0.
+
+| Phase | Took | Limit, and how it was counted | Half / 90% / all machines done | Why the last were last |
+|---|---|---|---|---|
+| Load, 108 sessions | 369 s | About 300 s: the ordering thread was 81% busy. The workers' cores allow 135 s | 374 / 375 / 376 s, with merges | No tail. A COPY waited 183 of 229 ms for the leader |
+| Held load, 300 s | All requests; corrections 41 / 164 ms | 1.5 times the peak day: the ordering thread was 65% busy, and the busiest worker 68% | The generators had no backlog of reads after 118 / 145 / 314 s | All: more work, since the workers merged at the same time and one group had more look-up work. The last: a generator with up to 2.5 cores of steal |
+| Burst | 660,000 of 1,000,000 events/s | About 750,000 beside these reads: the busiest worker used 7.0 of 8 cores | Workers had applied an entry after 23 / 53 / 1,300 ms (p50, p90, p99) | More work. The limit on bulk writes took 16 of a batch's 125 ms |
+| Sweep | 1.41 s; then 0.45 s | About 0.1 s, as above | The workers had counted after 0.15 / 0.25 / 0.64 s; then 0.15 / 0.17 / 0.22 s | A slower machine, with 0.6 cores of steal |
+| Recovery of a zone | A leader after 0.9 s; the full rate of corrections in the third second; the slowest 5.9 s | 0.5 s for the election, and the clients' timeout of 2 s | Nodes served 28 / 41 / 54 s after their restart | More work: workers replay the log. Gateways, which only start a JVM, already took 14 to 28 s |
+
+| Share of a machine's cores, % | Computing | Sending | Disk | Steal | Waiting | For |
+|---|---|---|---|---|---|---|
+| Load: leader | 26 | 15 | 6 | 1 | 52 | Its ordering thread |
+| Load: worker | 35 | 3 | 8 | 1 | 53 | The feed |
+| Load: gateway | 9 | 2 | 0 | 1 | 88 | The leader |
+| Held load: leader | 22 | 14 | 6 | 3 | 55 | Requests and the followers |
+| Held load: follower | 7 | 12 | 6 | 2 | 73 | Entries |
+| Held load: worker | 61 | 7 | 4 | 1 | 27 | Requests |
+| Held load: gateway | 26 | 15 | 0 | 2 | 57 | The network, the leader and workers |
+| Held load: generator | 23 | 22 | 0 | 2 | 53 | Responses |
+
+| Held load, ms | Limit: idle; at this load's ping of 4.5 ms | On the gateway | Its queue | Timestamp | Workers | Commit | Computing |
+|---|---|---|---|---|---|---|---|
+| Correction, median | 6.6; 11.4 | 30 | 1.0 | | 12.6 | 16.6 | 0.1 |
+| Its slowest 1% | | 140 | 0.8 | | 117 | 21 | 0.9 |
+| Read by key, median | 2; 4.5 | 19 | 1.0 | 12.5 | 5.1 | | under 0.1 |
+| Its slowest 1% | | 96 | 1.0 | 15 | 78 | | 1.3 |
+| Read of a view, median | 4; 9 | 33 | 1.0 | 12.4 | 20 | | 0.1 |
+| Its slowest 1% | | 151 | 0.8 | 11 | 139 | | 0.2 |
+
+An idle round trip was 2 ms here, and a ping between log replicas stayed at 1.7. At 0.02 of the peak day the three medians were 8.9, 3.0 and 6.9 ms, within twice the idle limit. At the full rate they are 2.6 to 4.2 times the loaded one.
+
+## What stands in the way
+
+1. **The network, for the latency goals.** At 0.02 of the peak day `SELECT 1` has a p99 of 9.5 ms, of the 10 that a read may take. A correction is four round trips in a row, and under load three of them take 4 to 4.5 ms as a ping. Only a design without the read from a worker would save one.
+2. **Queues around the gateways' and the leader's loops, for the median.** A call for a timestamp takes 7.9 ms and its handler under 0.1. The ping explains 4.5, and batching 1.2; a read then waits 12.5. Switching off batching or pacing showed no gain under heavy steal, and was not repeated on quiet machines.
+3. **The workers' CPU time, for the slowest 1% and the burst.** Two thirds of their event loops' time is seeks through the layers of indexes and aggregates, about 1,000 layers on each worker. When one worker of the hottest group lagged, the other two took its reads and reached 7.2 of 8 cores.
+   Their look-ups then took 80 to 200 ms at the 75th percentile, nearly all of it before the handler. `LagDetector` does not see that queue, because responses keep arriving with current frontiers. Weighing response times too is the next thing to try.
+4. **Stalls of workers.** 21 times in 300 s one of them fell more than 0.5 s behind the log, mostly without steal, and mostly while its disk was two to five times as busy as usual. The cause was not traced. These machines also evict cached pages while memory is free: 160 to 500 major faults a second.
+5. **The ordering thread**, at 65%, is next, and already limits the load.
