@@ -29,3 +29,9 @@ handshake's 3 s. The first query now asks the nodes that have not answered once 
 ## `PlannerRobustnessTest`: 20,000 statements took over 60 s
 
 The timeout is meant to catch exponential planning, but one test applied it to the sum of 20,000 statements, and took 76 s at a load average of 180. That test now has the same 60 s in its thread's CPU time.
+
+## Recoveries of one to two minutes on saturated cores
+
+A history run once needed 118 of its 120 s to recover from a damaged disk. In a tester's thread dump of such a node, 11 of 12 partition threads were in `Arena.close`: a download opened each
+copied run in a shared arena, whose closing waits for every thread of the JVM, and a peer had over 2,000 runs. With 24 busy threads on 4 cores, one close took 28 to 50 ms, against under 0.3 ms for a confined arena.
+A download now verifies each run in a confined arena. The recovery itself was not timed again. Runs that a replica serves still need shared arenas, so their deletion stays slow on such a machine.

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,17 +73,13 @@ record CheckpointDownload(
     private void copyCheckpoint(RemoteCheckpoint offered) throws IOException {
         Directories.deleteRecursively(directory);
         space.runMetadataWrite(directory, () -> Files.createDirectories(directory));
-        try (RunDirectory runs = new RunDirectory(directory, Set.of(), () -> 0)) {
-            for (long runId : offered.getManifest().collectRunIds()) {
-                copyRun(offered, runId);
-                try {
-                    Run run = runs.openRun(runId);
-                    run.verifyBlocks();
-                    run.sync(space, () -> false);
-                } catch (CorruptDataException e) {
-                    offered.requestVerification(runId);
-                    throw e;
-                }
+        for (long runId : offered.getManifest().collectRunIds()) {
+            copyRun(offered, runId);
+            try {
+                Run.verifyAndSync(runId, RunDirectory.getFile(directory, runId), space);
+            } catch (CorruptDataException e) {
+                offered.requestVerification(runId);
+                throw e;
             }
         }
         Manifest.getFile(directory).write(offered.getManifest(), space);

@@ -128,9 +128,24 @@ public final class Run {
 
     /** Maps {@code file}. */
     static Run open(long id, Path file) {
+        return open(id, file, true);
+    }
+
+    /** Checks every block of the run in {@code file}, which need not be open, and makes it durable. */
+    public static void verifyAndSync(long id, Path file, DiskSpace space) throws IOException {
+        Run run = open(id, file, false);
+        try {
+            run.verifyBlocks();
+            run.sync(space, () -> false);
+        } finally {
+            run.freeMemory();
+        }
+    }
+
+    private static Run open(long id, Path file, boolean isShared) {
         RunContents contents;
         try {
-            contents = RunContents.Mapped.mapFile(file);
+            contents = RunContents.Mapped.mapFile(file, isShared);
         } catch (NoSuchFileException _) {
             throw new CorruptDataException(file, "the file is missing");
         } catch (IOException e) {

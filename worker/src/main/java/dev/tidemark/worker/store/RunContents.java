@@ -94,11 +94,16 @@ sealed interface RunContents {
         private static final int MAX_MAPPED_SMALL_FILE_COUNT = 8_192;
         private static final AtomicInteger MAPPED_SMALL_FILE_COUNT = new AtomicInteger();
 
-        @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
         static Mapped mapFile(Path file) throws IOException {
+            return mapFile(file, true);
+        }
+
+        /** Unless {@code isShared}, only this thread may use the result. Closing it then waits for no other thread. */
+        @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
+        static Mapped mapFile(Path file, boolean isShared) throws IOException {
             // Linux ignores a request to write back the mapping of a file that was not opened for writing.
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-                Arena arena = Arena.ofShared();
+                Arena arena = isShared ? Arena.ofShared() : Arena.ofConfined();
                 boolean isSmall = channel.size() <= MAX_COPIED_BYTES;
                 if (channel.size() <= MAX_ALWAYS_COPIED_BYTES
                         || (isSmall && MAPPED_SMALL_FILE_COUNT.get() >= MAX_MAPPED_SMALL_FILE_COUNT)) {
