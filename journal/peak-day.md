@@ -131,6 +131,7 @@ What are the figures of the release, with the full rate held for five minutes? T
 
 The results are in [the second table](where-the-time-goes.md#second-table) and [the manual](../docs/performance-full-scale.md). The zone was lost while reads were still 27 s behind from the burst; corrections were current.
 Their p99 was 2.8 s in the worst second. A few took 5.9 s, probably a connect timeout after the socket's. When the returning workers replayed the log, ingest fell 1 s behind again. No partition moved.
+A second run on that cluster held 0.75 for five minutes, at 29 / 88 ms for corrections and 22 / 385 for reads, and verified. Its sweep took 0.38 s, with corrections at 40 / 177.
 
 ## Repeating a run
 
