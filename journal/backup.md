@@ -47,6 +47,23 @@ The wrong guess was that 0.4.0 backed up 580,000 rows/s because of its one threa
 - **A restore is bound by the workers** on four cores: 14 microseconds of the nodes' CPU for each row, and 5 of the client's. Five times the old rate would leave 7 in all. In a node's profile, sorting stages for
   tables, indexes and aggregates was 27%, the JIT compiler 20% and merges 9%. Each of three replicas does that work, so the next step is to build a partition's runs once and copy them.
 
+## Blocks, and the floor
+
+At scale 1, on nine nodes and 32 quiet cores with one disk, a backup of 70 million rows (1.2 GB) took 12.6 and 12.1 s. Of that, 2.2 s passed before the first row, and the scans ran at 7.3 million rows/s on ten cores.
+That build already read four tables at once, and verified and synced the file while writing it, so it ended 0.1 s after its last scan.
+
+- **Wrong guess:** that the one thread which takes the pages was the limit. Three such threads reached no higher rate than one had.
+- **The collector** is the likely limit. On eight shared cores the command allocated about 450 bytes for each row, and paused for 10 to 90 ms in every 300. Workers now send each page as one block of bytes, which is hashed and compressed
+  as it is. In profiles of 7 million rows, that halved the CPU time of the network thread (1.1 to 0.6 s), and that of the collector's threads fell from about 0.6 s to at most 0.3.
+- **The floor of a backup** is its start of about 2 s, plus 0.3 microseconds of the workers' CPU time for each row and 0.3 of the command's, for zstd and two hashes. On 32 cores that is 3.4 s for 70 million rows,
+  and 2.5 s for 28 million, which is five times the rate of 0.4.0. The goal is thus within reach only for larger data.
+- **A restore is bound by the shared disk.** Loading those 70 million rows took 87 s with transactions of 16 MiB, on 11 cores, and wrote 63 GB at 720 MB/s. With 64 MiB and 16 threads it wrote 46 GB, because fewer layers are merged, but took 86 s, with 2.5 cores of steal.
+  Each was run once, and stopped at 90 s while it read the rows back. Three logs and three replicas' runs take an estimated 420 bytes for each row without any merge, so that disk allows 1.7 million rows/s. Five times the 0.55 million of 0.4.0 needs a disk for each node.
+- **Chunks of 1 MiB** instead of 256 KiB need a quarter of the log's syncs. On eight shared cores at a load average of 155 to 280, 7 million rows loaded in 29, 32 and 42 s, against 43, 38 and 35. That shows no certain gain.
+
+**The final build was not measured on a quiet machine, so the goal must still count as missed.** One alternating pair on the shared cores, with 9 to 14 cores of steal and a load average that doubled in between, restored 7 million rows
+in 56 s against 100 s for 0.4.0, and backed them up in 19.5 s against 14.5. It shows nothing about either.
+
 ## Rules and constants at b39bb77a
 
 `restore` needs a cluster that has never had a table; its numbers of nodes and partitions do not matter. It checks the
