@@ -130,6 +130,8 @@ separated from the other jobs, and **nothing was changed for it**. The look-up p
 
 ## Open
 
+[Later work](first-sweep.md) traced the first two items, and found other causes for both.
+
 - **The commit of a large UPDATE stalls the frontier**, for about 250 ms in both runs above. On one node with 2 million rows it was 68 ms, of which the apply thread waited 47 for the sorts of the
   last catch-up's chunks: 16 to 35 ms for each partition. `Stage.prepareCommit` leaves up to 1 MiB to the commit. I have not shown that this is all of the longer stall.
   A commit could keep those few chunks as a small run on the heap, or the stage could prepare once more.

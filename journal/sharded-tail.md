@@ -105,6 +105,20 @@ All together, on four cores of a machine with a load average of 55 to 70, as med
 The neighbours' load changes a run by up to 40%, so this supports a gain of about a tenth and no more. **The goal of 0.8 cores when paced is not shown.** Half of the rest is folds, at about 1 µs for each
 stale row, in which no method has over 3%.
 
+## On an idle machine
+
+2.5 times the peak day with entries 1 ms apart, as a cluster with six or more workers has them, at the code of dba85aeb. The four variants alternated within each of three JVMs. Each figure is the median of five replays,
+which ranged from 0.66 to 0.98 cores. Steal was below 0.01 cores.
+
+| Cores | Ordering thread | Busiest shard | Layout |
+|---|---|---|---|
+| One thread, paced | 0.88, 0.89, 0.87 | | 0.42, 0.37, 0.41 |
+| 4 shards, paced | 0.83, 0.83, 0.83 | 0.35, 0.33, 0.42 | 0.36, 0.34, 0.39 |
+| One thread, saturated | 0.70, 0.75, 0.76 | | 0.41, 0.47, 0.40 |
+| 4 shards, saturated | 0.74, 0.83, 0.72 | 0.39, 0.39, 0.40 | 0.39, 0.36, 0.42 |
+
+**The goal of 0.8 cores is missed when paced**, with or without shards. By proportion, one thread reaches 0.8 at 2.3 times the peak day. The shards save 6% of it for about 1.4 further cores, so they stay off.
+
 ## Tests that missed
 
 Two planted bugs survived the first random test of guards and copies, which rarely drew a changed join column or a read of the copies. Its templates now include both.
