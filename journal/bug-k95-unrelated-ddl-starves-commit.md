@@ -37,6 +37,8 @@ Three nodes and the checker on three cores of a busy machine, one run each. The 
 | DDL, p90, s | 2.7; **5.8** | 4.1; **6.0** |
 | Verdict | `starvation` of a sweep; verified | Both verified |
 
+A third run of the earlier code, for 70 s and without a counterpart, checked 5,149 statements with p90s of 3.3 and 4.0 s. So these runs do not establish a gain in rate; the traces and the simulation show the fix.
+
 **Open.** Single pipelines and sweeps still reach the checker's timeout of 20 s there. Some sweeps need that long only to scan. Others are [K58](bug-k58-delete-relative-to-maximum.md): one call to the sequencer takes up to 500 ms, so no
 reservation of reads lasts through a catch-up, and a longer one would raise the bound on every commit's wait. [K112](bug-k112-view-with-several-maxima.md) was not worked on.
 
