@@ -1,6 +1,6 @@
 # Review of the tests changed after b39bb77a
 
-By an independent tester, a model, that wrote none of these changes and no product code. The verdicts come from reading the differences.
+By an independent tester, a model, that wrote none of these changes and no product code. The verdicts come from reading the differences, up to 7549f59f.
 
 ## Weaker in one point
 
@@ -8,6 +8,7 @@ By an independent tester, a model, that wrote none of these changes and no produ
 |---|---|
 | `BulkRateLimitTest` | The minimum rate is measured in seconds 2 to 5 instead of 3 to 6, because the limit now probes above it after that. The new cases demand 80% of the capacity on 1 to 8 gateways |
 | `ReplicationProtocolTest` | `changesOfAnAddedPrimaryKeyApplyInOrder` is unchanged, but its `ADD PRIMARY KEY` now rewrites the table. The order of changes under a hidden row id, which a view of 0.4.0 still causes, is left to one new case of `ChangeFeedModelTest` |
+| `PlannerRobustnessTest` | The mutation test may take 900 s instead of 60, but only 60 s of its thread's CPU time. Slow planning still fails it; a wait of up to 840 s would not. Seeds and assertions are the same |
 
 ## The others
 
@@ -23,6 +24,8 @@ By an independent tester, a model, that wrote none of these changes and no produ
 | `LookUpClientTest` | As strict for look-ups. Calls without any go to a separate queue, so only the new test asserts anything about probes |
 | `SlowLeaderDetectorTest` | Stricter: the old cases now run on separate hosts, where the new rule could also cause a wrong transfer |
 | `StatementParserTest`, `unsupported.sql` | As strict: the removed forms now work, and scripts compare them with PostgreSQL |
+| `ReleaseCompatibilityTest`, `stored-format.txt` | Stricter: the files of 0.5.0, its archive and all messages are added. No earlier line is removed |
+| `ComputedIndexTest`, `LagDetectorTest`, `LastValueTest`, `UserTypesTest` | New in this release, and at least as strict as their first versions. `LagDetectorTest` follows the change of its unit to elapsed time |
 | `MigrationToolsTest`, `ManualExamplesTest`, `DroppedIndexTest`, `ValueFormatsTest`, `WorkloadCommandTest` | Stricter: more columns, texts or cases under the same assertions |
 | `BackupTest`, `ChangeFeedModelTest`, `ClientSessionTest`, `CommitScenarioTest`, `DiskControlTest`, `DiskPolicyTest`, `HostTimeoutsTest`, `LogFormatTest`, `PooledRequestIdTest`, `ReplicaBehaviorTest`, `RestoreTest`, `RoundedDefaultsTest`, `RowFoldTest`, `ScriptedStatementTest`, `SourceSelectorTest`, `StandbyWarmUpTest`, and the scripts that they read | Stricter: only additions |
 | `ClusterCommandsTest`, `DatabasePair`, `DataflowCostTest`, `DebeziumTest`, `FeedConsistencyTest`, `FeedMessage`, `PipelineSimulation`, `SequencerBenchmark`, `SimulatedClient`, `SimulatedCluster`, `SimulatedConnection`, `ViewUpgradeFixture` | No assertion or limit changed |
