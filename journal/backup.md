@@ -61,8 +61,9 @@ That build already read four tables at once, and verified and synced the file wh
   Each was run once, and stopped at 90 s while it read the rows back. Three logs and three replicas' runs take an estimated 420 bytes for each row without any merge, so that disk allows 1.7 million rows/s. Five times the 0.55 million of 0.4.0 needs a disk for each node.
 - **Chunks of 1 MiB** instead of 256 KiB need a quarter of the log's syncs. On eight shared cores at a load average of 155 to 280, 7 million rows loaded in 29, 32 and 42 s, against 43, 38 and 35. That shows no certain gain.
 
-**The final build was not measured on a quiet machine, so the goal must still count as missed.** One alternating pair on the shared cores, with 9 to 14 cores of steal and a load average that doubled in between, restored 7 million rows
-in 56 s against 100 s for 0.4.0, and backed them up in 19.5 s against 14.5. It shows nothing about either.
+**The final build was not measured on a quiet machine, so the goal must still count as missed.** Two alternating pairs on the shared cores, with up to 14 cores of steal and load averages of 80 to 300, restored 7 million rows
+in 56 and 57 s, against 100 and 121 s for 0.4.0. The backups directly afterwards were **slower**, 19.5 and 14.4 s against 14.5 and 11.2, but each began while its restore's merges may still have run. Later, four backups in a row of the final build
+took 8.2, 6.0, 7.0 and 4.9 s at load averages of 137 to 230, without a run of 0.4.0 beside them.
 
 ## Rules and constants at b39bb77a
 
