@@ -35,3 +35,13 @@ The timeout is meant to catch exponential planning, but one test applied it to t
 A history run once needed 118 of its 120 s to recover from a damaged disk. In a tester's thread dump of such a node, 11 of 12 partition threads were in `Arena.close`: a download opened each
 copied run in a shared arena, whose closing waits for every thread of the JVM, and a peer had over 2,000 runs. With 24 busy threads on 4 cores, one close took 28 to 50 ms, against under 0.3 ms for a confined arena.
 A download now verifies each run in a confined arena. The recovery itself was not timed again. Runs that a replica serves still need shared arenas, so their deletion stays slow on such a machine.
+
+## `RejoinGateTest`: a new member did not catch up in time
+
+At a load average of 280, the set-up of one test failed because it asked only once for a change of members. It now repeats the request, as the controller and the other tests do.
+
+## New seeds
+
+With 3,000 seeds each, `CommitSimulationTest` and `LogSimulationTest` passed. `DirectExecutionTest` found [K480](bug-k480-committed-block-gets-tm004-under-faults.md).
+In seed 705 of `AdvisoryLockSimulationTest`, one request for a lock got 57P03 after 30 s, which the test does not accept. Its 446 attempts each ended with "not the leader", about 70 ms apart, and no other session was running.
+The likely cause is a lock that a lost or late message left behind, whose lease starts again with each of those leaders. That was not confirmed, and the seed is not in the suite.

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -24,11 +25,24 @@ class DirectExecutionTest {
 
     @Test
     void directPathAnswersAndWritesWhatATransactionDoes() {
-        LongStream.range(0, Long.getLong("simulation.seeds", 60))
-                .parallel()
-                .forEach(seed -> assertThat(runRequests(seed, UnaryOperator.identity()))
-                        .as("seed %d", seed)
-                        .containsExactlyElementsOf(runRequests(seed, DirectExecutionTest::removeDirectPath)));
+        LongStream.range(0, Long.getLong("simulation.seeds", 60)).parallel().forEach(DirectExecutionTest::comparePaths);
+    }
+
+    /** A failure is expected. Any change of the simulation can make this seed draw other requests. */
+    @Test
+    void resubmittedBlockGetsTheSameErrorOnBothPaths() {
+        try {
+            comparePaths(2572);
+        } catch (AssertionError failure) {
+            assertThat(failure).hasMessageContaining("TM004");
+            Assumptions.abort("known issue K480");
+        }
+    }
+
+    private static void comparePaths(long seed) {
+        assertThat(runRequests(seed, UnaryOperator.identity()))
+                .as("seed %d", seed)
+                .containsExactlyElementsOf(runRequests(seed, DirectExecutionTest::removeDirectPath));
     }
 
     private static Coordinator removeDirectPath(Coordinator coordinator) {

@@ -184,7 +184,7 @@ class RejoinGateTest {
             cluster.startReplica(founder, seeds);
             seeds.forEach(seed -> cluster.startReplica(seed, seeds));
             List<NodeAddress> members = List.of(founder, seeds.getFirst(), seeds.getLast());
-            cluster.awaitLeader().log().changeReplicas(members).join();
+            cluster.changeReplicas(members);
             commitUpTo(cluster, members, 10);
             List<Long> acknowledged = cluster.awaitConvergence().stateMachine().getTimestamps();
             cluster.killAll();
