@@ -3,7 +3,7 @@
 By a tester, a model, that wrote none of the product's code. The release's code is 7549f59f.
 
 **No run found a lost write or a wrong answer in it, but its own runs were short, and two ended at a checker's time limit.** All runs shared eight cores with builds and
-other clusters, at load averages of 60 to 300 on 32 cores. The rates were therefore low, about 100 to 500 checked statements per second, and the runs show little about progress.
+other clusters, at load averages of 60 to 300 on 32 cores. The rates were therefore low, about 50 to 500 checked statements per second, and the runs show little about progress.
 Most of the evidence is from the commits of the two hours before 7549f59f.
 
 ## Checkers
@@ -21,6 +21,8 @@ Most of the evidence is from the commits of the two hours before 7549f59f.
 | Commit | Checker and faults | Checked | Result |
 |---|---|---|---|
 | 7549f59f | `freight`, nine nodes in three zones, the leader's zone killed | 29,809 corrections, 30,232 reads, 342 unknown outcomes, a sweep of 49,802 rows | Verified. The longest correction took 4.0 s |
+| 7549f59f | History, with the seed of the failed run below and at half its load average: a partition, a pause, and three overlapping faults | 18,048 statements | Verified |
+| 7549f59f | Replay: 5 partitions overlapping with 2 kills | 4,288 statements, 353 resubmissions, 59 unknown outcomes | Verified. The longest wait was 44 s |
 | 7549f59f | Features, three runs: 7 episodes of pauses | 18,616 statements, 52,223 changes of the feed, 22,863 outbox events | Verified |
 | 7549f59f | Model, after the failed run below and at half its load average: power loss of the leader's one-node zone, and a pause | 2,605 commits, 356 reads, 16,280 subscription rows | Verified. Recovery took 22 s |
 | 7549f59f | History: one partition | 8,407 statements | No wrong result. **`starvation`:** one pipeline timed out three times in 76 s, at a load average of 300 |
@@ -48,7 +50,7 @@ These are those of the brief and of [the manual](../docs/promises.md).
 | P2: an acknowledged write survives; any other is whole or absent, and can be looked up | Model; the look-ups and final reads of all | Held |
 | P3: pipelines, and the refusal inside BEGIN | History, Model, `freight` | Held |
 | P4: reads and views see every earlier commit | All | Held |
-| P5: only delays and retryable errors, and no partial effect | All | No partial effect. One starvation, one wait of 76 s and two of over 30 s |
+| P5: only delays and retryable errors, and no partial effect | All | No partial effect. One starvation, and single waits of up to 76 s |
 | A sweep finishes beside writers, without table locks | `freight` | Held, at 1% and 3% of the test scale's rows |
 | COMMIT validates received results; one snapshot until then | History, Replay, Features | Held |
 | Of two holders of a row lock, at most one commits | History | Held |
@@ -81,7 +83,8 @@ thread in the same call for their own runs, which is unchanged.
 
 ## Reports of the replay
 
-The checker predates row locks, and assumes that a run ends normally.
+The checker predates row locks, and assumes that a run ends normally. These are its reports on caf7c783. For 7549f59f a copy was corrected: it compares the times at which locks were granted,
+counts a look-up from its first try, and excuses rows that `SKIP LOCKED` omits and snapshots that a lock moves.
 
 | Report | Count | Finding |
 |---|---|---|
