@@ -25,7 +25,7 @@ By an independent tester, a model, that wrote none of these changes and no produ
 | `SlowLeaderDetectorTest` | Stricter: the old cases now run on separate hosts, where the new rule could also cause a wrong transfer |
 | `StatementParserTest`, `unsupported.sql` | As strict: the removed forms now work, and scripts compare them with PostgreSQL |
 | `DirectExecutionTest` | As strict: the same 60 seeds and comparison. The new expected failure K480 also passes silently if its seed stops failing |
-| `RejoinGateTest` | As strict: one set-up step uses the cluster's existing helper to change the replicas. The fault and the assertions are the same |
+| `RejoinGateTest` | As strict: one set-up step now retries its change of the replicas, as the controller does. The fault and the assertions are the same |
 | `ReleaseCompatibilityTest`, `stored-format.txt` | Stricter: the files of 0.5.0, its archive and all messages are added. No earlier line is removed |
 | `ComputedIndexTest`, `LagDetectorTest`, `LastValueTest`, `UserTypesTest` | New in this release, and at least as strict as their first versions. `LagDetectorTest` follows the change of its unit to elapsed time |
 | `MigrationToolsTest`, `ManualExamplesTest`, `DroppedIndexTest`, `ValueFormatsTest`, `WorkloadCommandTest` | Stricter: more columns, texts or cases under the same assertions |
