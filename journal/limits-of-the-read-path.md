@@ -108,7 +108,7 @@ In the profiles of the three nodes, evaluation takes 40% and 38% of the loops an
 ## The final comparison
 
 [The manual's table](../docs/performance.md#comparison-with-postgresql) is of the code of 7549f59f, with a steal of 1.2 vCPUs at 256 sessions and 2.2 at 32. Its ratios are below those of earlier builds on quiet hosts: 2.4, 0.99 and 8.6 for UPDATEs
-against [2.9, 1.08 and 10.7](write-path.md), and 0.15 and 0.41 for reads against [0.23 and 0.54](look-ups.md#point-reads). PostgreSQL's rates fell by 4 to 17%, and Tidemark's by a quarter to 43%.
+against [2.9, 1.08 and 10.7](write-path.md), and 0.15 and 0.41 for reads against [0.23 and 0.54](look-ups.md#point-reads). PostgreSQL's rates fell by 6 to 17%, and Tidemark's by 23 to 44%.
 Steal delays each wake-up, of which Tidemark has more, and the JIT warm-up was only 11 to 14 s for each row. **A regression since 7f8953fd is not excluded**, because the two builds did not alternate. The capacity was not measured on the final code.
 
 ## What stands in the way
