@@ -45,3 +45,7 @@ At a load average of 280, the set-up of one test failed because it asked only on
 With 3,000 seeds each, `CommitSimulationTest` and `LogSimulationTest` passed. `DirectExecutionTest` found [K480](bug-k480-committed-block-gets-tm004-under-faults.md).
 In seed 705 of `AdvisoryLockSimulationTest`, one request for a lock got 57P03 after 30 s, which the test does not accept. Its 446 attempts each ended with "not the leader", about 70 ms apart, and no other session was running.
 The likely cause is a lock that a lost or late message left behind, whose lease starts again with each of those leaders. That was not confirmed, and the seed is not in the suite.
+
+## The fault cases
+
+Of 245 scripted fault cases, 244 passed on 9e990ccc. The other rolls the assignment of a request id back to a savepoint, and expects the next write to commit. That write now gets 25P01 on purpose, which `RequestIdScopeTest` asserts.
