@@ -7,7 +7,9 @@ package dev.tidemark.core;
  */
 public enum ClusterVersion {
     /** Release 0.5.0. The number follows that of the protocol of release 0.4.0, so the two refuse each other's connections. */
-    V0_5(5);
+    V0_5(5),
+    /** Release 0.6.0. */
+    V0_6(6);
 
     private final int number;
 
