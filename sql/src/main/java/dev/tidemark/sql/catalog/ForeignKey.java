@@ -1,7 +1,9 @@
 package dev.tidemark.sql.catalog;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * same values in {@code parentColumns}, which are those of its primary key or of a unique constraint.
  *
  * @param validated false if rows that are older than the constraint may violate it
+ * @param excludesPrimaryKey whether the parent had no primary key on {@code parentColumns} when this constraint was added, so that it
+ *     does not depend on a later one
  */
 public record ForeignKey(
         String name,
@@ -19,7 +23,8 @@ public record ForeignKey(
         ReferentialAction onDelete,
         ReferentialAction onUpdate,
         Deferral deferral,
-        boolean validated) {
+        boolean validated,
+        @Since(ClusterVersion.V0_6) boolean excludesPrimaryKey) {
 
     /** What happens to the child rows of a parent key that is deleted or changed. */
     public enum ReferentialAction {
@@ -52,15 +57,26 @@ public record ForeignKey(
     }
 
     public ForeignKey withName(String newName) {
-        return new ForeignKey(newName, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, validated);
+        return new ForeignKey(
+                newName,
+                columns,
+                parentTableId,
+                parentColumns,
+                onDelete,
+                onUpdate,
+                deferral,
+                validated,
+                excludesPrimaryKey);
     }
 
     public ForeignKey withParentTableId(int tableId) {
-        return new ForeignKey(name, columns, tableId, parentColumns, onDelete, onUpdate, deferral, validated);
+        return new ForeignKey(
+                name, columns, tableId, parentColumns, onDelete, onUpdate, deferral, validated, excludesPrimaryKey);
     }
 
     public ForeignKey withValidation() {
-        return new ForeignKey(name, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, true);
+        return new ForeignKey(
+                name, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, true, excludesPrimaryKey);
     }
 
     /** Returns whether {@code keyColumns} of the parent are the referenced ones, in any order. */
@@ -74,6 +90,40 @@ public record ForeignKey(
                 .filter(constraint -> references(constraint.columns()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the name of the primary key of {@code parent} if that is on the referenced columns, and otherwise null. */
+    public @Nullable String findPrimaryKeyName(TableDefinition parent) {
+        return references(parent.primaryKey())
+                ? parent.primaryKeyName()
+                : parent.uniqueConstraints().stream()
+                        .filter(constraint -> constraint.primary() && references(constraint.columns()))
+                        .map(TableDefinition.UniqueConstraint::name)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Returns the name of the key of {@code parent} with which this constraint is dropped, or null if no key is on the referenced columns. */
+    public @Nullable String findReferencedKeyName(TableDefinition parent) {
+        String primaryKeyName = findPrimaryKeyName(parent);
+        return (primaryKeyName == null || excludesPrimaryKey)
+                        && findUniqueConstraint(parent) instanceof TableDefinition.UniqueConstraint oldest
+                ? oldest.name()
+                : primaryKeyName;
+    }
+
+    /** Returns this constraint, which is being added, without a dependency on a primary key that {@code parent} gets later. */
+    public ForeignKey withCurrentKeyOf(TableDefinition parent) {
+        return new ForeignKey(
+                name,
+                columns,
+                parentTableId,
+                parentColumns,
+                onDelete,
+                onUpdate,
+                deferral,
+                validated,
+                findPrimaryKeyName(parent) == null);
     }
 
     /** Returns the 23503 error for a row of {@code child} without a parent. */

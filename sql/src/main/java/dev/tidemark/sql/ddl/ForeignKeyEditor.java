@@ -1,11 +1,13 @@
 package dev.tidemark.sql.ddl;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -14,7 +16,9 @@ import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.syntax.Definition;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Defines foreign keys, and keeps them consistent with the tables that they connect. */
 final class ForeignKeyEditor {
@@ -25,7 +29,8 @@ final class ForeignKeyEditor {
 
     /** Resolves {@code node}, a constraint of {@code child} that gets {@code name}. */
     static ForeignKey defineKey(CatalogEditor catalog, TableDefinition child, Definition.Reference node, String name) {
-        TableDefinition parent = RelationNames.getTable(catalog.buildCatalog(), node.parent());
+        Catalog current = catalog.buildCatalog();
+        TableDefinition parent = RelationNames.getTable(current, node.parent());
         List<Integer> parentColumns = node.parentColumnNames().isEmpty()
                 ? getPrimaryKey(parent)
                 : RelationNames.getColumns(parent, node.parentColumnNames());
@@ -43,25 +48,28 @@ final class ForeignKeyEditor {
                 node.onDelete(),
                 node.onUpdate(),
                 node.deferral(),
-                node.validated());
-        if (!hasReferencedKey(key, parent)) {
+                node.validated(),
+                false);
+        if (key.findReferencedKeyName(parent) == null) {
             throw new SqlException(
                     SqlState.INVALID_FOREIGN_KEY,
                     "there is no unique constraint matching given keys for referenced table \"" + parent.name() + "\"");
         }
         checkTypes(key, child, parent);
-        return key;
+        return current.hasReached(ClusterVersion.V0_6) ? key.withCurrentKeyOf(parent) : key;
     }
 
     /**
-     * Drops the foreign keys that have lost one of their own columns, and with {@code cascade} those that have lost the referenced key.
+     * Drops the foreign keys that have lost one of their own columns, and with {@code cascade} those that have lost the referenced key,
+     * even if another key has the same columns.
      *
+     * @param earlierTables the tables before one clause or statement that drops objects, and renames none
      * @throws SqlException 2BP01 for one of the latter without {@code cascade}, and as {@link #checkTypes} does
      */
-    static void reconcileKeys(CatalogEditor catalog, boolean cascade) {
+    static void reconcileKeys(CatalogEditor catalog, Map<Integer, TableDefinition> earlierTables, boolean cascade) {
         for (TableDefinition child : List.copyOf(catalog.getTables().values())) {
             List<ForeignKey> retained = child.foreignKeys().stream()
-                    .filter(key -> isRetained(catalog, child, key, cascade))
+                    .filter(key -> isRetained(catalog, child, key, earlierTables.get(key.parentTableId()), cascade))
                     .toList();
             if (retained.size() < child.foreignKeys().size()) {
                 catalog.putTable(child.withForeignKeys(retained));
@@ -69,13 +77,20 @@ final class ForeignKeyEditor {
         }
     }
 
-    private static boolean isRetained(CatalogEditor catalog, TableDefinition child, ForeignKey key, boolean cascade) {
+    private static boolean isRetained(
+            CatalogEditor catalog,
+            TableDefinition child,
+            ForeignKey key,
+            @Nullable TableDefinition earlierParent,
+            boolean cascade) {
         if (key.columns().stream()
                 .anyMatch(position -> child.columns().get(position).hidden())) {
             return false;
         }
         TableDefinition parent = catalog.getTables().get(key.parentTableId());
-        if (parent != null && hasReferencedKey(key, parent)) {
+        if (parent != null
+                && key.findReferencedKeyName(parent) instanceof String keyName
+                && (earlierParent == null || keyName.equals(key.findReferencedKeyName(earlierParent)))) {
             checkTypes(key, child, parent);
             return true;
         }
@@ -91,10 +106,6 @@ final class ForeignKeyEditor {
         }
         catalog.addNotice(SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + description);
         return false;
-    }
-
-    private static boolean hasReferencedKey(ForeignKey key, TableDefinition parent) {
-        return key.references(parent.primaryKey()) || key.findUniqueConstraint(parent) != null;
     }
 
     private static List<Integer> getPrimaryKey(TableDefinition table) {

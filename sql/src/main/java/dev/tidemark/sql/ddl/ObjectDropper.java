@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -27,6 +28,7 @@ final class ObjectDropper {
     }
 
     void dropObjects(Definition.Drop drop) {
+        Map<Integer, TableDefinition> earlierTables = Map.copyOf(catalog.getTables());
         Map<Integer, String> namesById = new LinkedHashMap<>();
         for (QualifiedName name : drop.names()) {
             CatalogEditor.NamedRelation relation =
@@ -51,7 +53,7 @@ final class ObjectDropper {
         }
         namesById.keySet().forEach(this::removeRelation);
         namesById.forEach((id, name) -> dropDependents(id, drop.kind() + " " + name, drop.cascade()));
-        ForeignKeyEditor.reconcileKeys(catalog, drop.cascade());
+        ForeignKeyEditor.reconcileKeys(catalog, earlierTables, drop.cascade());
         new SequenceEditor(catalog).reconcileSequences(drop.cascade());
     }
 

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -100,12 +101,24 @@ final class TableEditor {
         TableDefinition original = table;
         alterations.stream()
                 .sorted(Comparator.comparingInt(TableEditor::getPhase))
-                .forEachOrdered(alteration -> applyAlteration(alteration, context));
+                .forEachOrdered(alteration -> {
+                    TableDefinition earlier = table;
+                    applyAlteration(alteration, context);
+                    if (alteration instanceof Definition.DropColumn
+                            || alteration instanceof Definition.DropConstraint) {
+                        reconcileDependents(earlier, alteration.cascade());
+                    }
+                });
         ColumnChanges.checkDefaultsStayUsable(original, table);
         nameNotNullConstraints();
-        boolean cascade = alterations.stream().anyMatch(Definition.Alteration::cascade);
-        ForeignKeyEditor.reconcileKeys(catalog, cascade);
+        reconcileDependents(table, false);
+    }
+
+    /** Drops or refuses the foreign keys and defaults that depend on what the table has lost since it was {@code earlier}. */
+    private void reconcileDependents(TableDefinition earlier, boolean cascade) {
+        ForeignKeyEditor.reconcileKeys(catalog, Map.of(earlier.id(), earlier), cascade);
         new SequenceEditor(catalog).reconcileSequences(cascade);
+        table = Objects.requireNonNull(catalog.getTables().get(table.id()));
     }
 
     private static int getPhase(Definition.Alteration alteration) {

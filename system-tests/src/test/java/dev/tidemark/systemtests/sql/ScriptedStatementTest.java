@@ -28,6 +28,7 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "index-paths.sql, false",
         "migrations.sql, false",
         "foreign-keys.sql, false",
+        "dropped-keys.sql, false",
         "merge.sql, false",
         "merge.sql, true",
         "writes-in-with.sql, false",
