@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.pipeline.AdmittedExecution;
@@ -12,8 +14,10 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.transaction.TransactionOptions;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -77,7 +81,22 @@ final class PastRows implements Supplier<UpdateCursor> {
                 .isEquivalent(write.executables().getFirst())) {
             throw new PlanChangedException();
         }
+        if (catalog.isPrivate()) {
+            checkNamesUnchanged(shared, catalog);
+        }
         return lastPlanned.executables().getLast();
+    }
+
+    /** The query reads committed rows with the definitions of {@code edited}, so the transaction's own DDL counts as it will after its commit. */
+    private void checkNamesUnchanged(Catalog shared, Catalog edited) {
+        Catalog committed = RetiredNames.recordChange(shared.withRetiredNames(Map.of()), edited, Long.MAX_VALUE, 0);
+        if (!RetiredNames.isUnchangedSince(committed, getSource(lastPlanned).namedColumns(), 0)) {
+            throw SqlError.of(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "INSERT ... AS OF cannot read a relation or column that its own transaction has created, renamed or rewritten")
+                    .withHint("Copy the rows to another table before the DDL statement.")
+                    .toException();
+        }
     }
 
     private static Action.PastSource getSource(CompiledStatement statement) {

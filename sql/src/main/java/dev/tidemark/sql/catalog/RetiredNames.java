@@ -150,6 +150,12 @@ public final class RetiredNames {
         listNames(catalog, namedColumns).forEach(name -> checkName(catalog, name, timestamp, errorState));
     }
 
+    /** Returns whether {@link #checkUnchangedSince} passes. */
+    public static boolean isUnchangedSince(Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp) {
+        return listNames(catalog, namedColumns).stream()
+                .allMatch(name -> catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE) <= timestamp);
+    }
+
     /**
      * Throws 72000 if a view or column in {@code usedColumns} did not exist at {@code timestamp}, or had another type. A query may read
      * such a column at any timestamp, but a subscription that resumes there must retract the rows that its text gave then.

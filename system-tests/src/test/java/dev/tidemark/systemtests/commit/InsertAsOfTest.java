@@ -6,6 +6,7 @@ import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -82,6 +84,36 @@ class InsertAsOfTest {
                         "INSERT INTO ranks (id) SELECT id FROM docks ORDER BY load DESC LIMIT 3 AS OF " + timestamp
                                 + " RETURNING *"))
                 .hasToString("[[1, 4], [2, 3], [3, 2]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ALTER TABLE docks ALTER load TYPE text | false",
+                "DROP TABLE docks; CREATE TABLE docks (id int, load int) | false",
+                "DROP TABLE docks; ALTER TABLE copies RENAME TO docks; CREATE TABLE copies (id int, load text) | false",
+                "ALTER TABLE docks RENAME id TO former_id; ALTER TABLE docks ADD id int | false",
+                "ALTER TABLE docks ADD remark text; CREATE INDEX ON docks (load) | true",
+                "DROP TABLE copies; CREATE TABLE copies (id bigint, load text) | true"
+            })
+    void readsCommittedRowsOrFailsAfterDdlOfItsOwnTransaction(String ddl, boolean succeeds) throws SQLException {
+        executeAll(connection, "DROP TABLE IF EXISTS copies", "CREATE TABLE copies (id int, load text)");
+        String insert = "INSERT INTO copies SELECT id, load FROM docks WHERE load IS NOT NULL AS OF " + createDocks(4);
+        executeAll(connection, "BEGIN", "SET LOCAL tidemark.pipeline_mode = atomic", ddl);
+        try {
+            if (succeeds) {
+                assertThat(executeUpdate(connection, insert)).isEqualTo(4);
+            } else {
+                assertThatExceptionOfType(SQLException.class)
+                        .isThrownBy(() -> executeUpdate(connection, insert))
+                        .extracting(SQLException::getSQLState)
+                        .isEqualTo("72000");
+            }
+        } finally {
+            executeAll(connection, "COMMIT");
+        }
+        assertThat(readLong(connection, "SELECT count(*) FROM copies")).isEqualTo(succeeds ? 4 : 0);
     }
 
     @Test
