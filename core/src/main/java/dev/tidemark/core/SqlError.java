@@ -37,7 +37,7 @@ public record SqlError(
         return new SqlError(state, text, detail, hint, context, constraintName, position, tableName, columnName);
     }
 
-    public SqlError withDetail(String text) {
+    public SqlError withDetail(@Nullable String text) {
         return new SqlError(state, message, text, hint, context, constraintName, position, tableName, columnName);
     }
 

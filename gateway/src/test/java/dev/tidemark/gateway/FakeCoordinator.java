@@ -121,6 +121,16 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
+    public Catalog getLeasedCatalog(Cancellation cancellation) {
+        return getCatalog();
+    }
+
+    @Override
+    public void awaitCatalogLeases() {
+        cachedCatalog = catalog;
+    }
+
+    @Override
     public Catalog refreshCatalog(Cancellation cancellation) {
         if (catalogDelayMillis > 0) {
             cancellation.await(new CompletableFuture<Boolean>()

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
@@ -28,6 +29,9 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
     private static final String PREFIX = MECHANISM.getName() + "$";
 
     private static final String SEPARATOR = " ";
+
+    /** PostgreSQL stores a text of this form as a hash, and so never takes it for the password itself. */
+    private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
 
     public static ScramVerifier create(String password) {
         return createAll(password).getFirst();
@@ -63,6 +67,12 @@ public record ScramVerifier(int iterationCount, Bytes salt, Bytes storedKey, Byt
 
     /** Returns the verifiers to store for {@code PASSWORD 'text'}. psql's {@code \password} sends a finished verifier. */
     public static String encodePassword(String text) {
+        if (MD5_HASH.matcher(text).matches()) {
+            throw SqlException.createUnsupported("an MD5 hash as a password")
+                    .getError()
+                    .withHint("Give the password itself, or its SCRAM-SHA-256 verifier.")
+                    .toException();
+        }
         return text.startsWith(PREFIX)
                 ? parse(text).toString()
                 : Joiner.on(SEPARATOR).join(createAll(text));

@@ -1,11 +1,13 @@
 package dev.tidemark.gateway.auth;
 
+import com.google.common.collect.Maps;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,8 @@ public record UserDirectory(UserDefinition initialUser, boolean passwordRequired
 
     /** Refuses a catalog that would lock all administrators out. */
     public void checkAdministratorCanLogIn(Catalog catalog) {
-        if (!canAdministratorLogIn(catalog.users())) {
+        Set<String> noLoginNames = catalog.getPrivileges().noLoginNames();
+        if (!canAdministratorLogIn(Maps.filterKeys(catalog.users(), name -> !noLoginNames.contains(name)))) {
             throw SqlError.of(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "no administrator would have a password")
                     .withHint("Give another administrator a password first.")
                     .toException();

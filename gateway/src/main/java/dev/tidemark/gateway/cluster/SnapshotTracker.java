@@ -29,6 +29,9 @@ public final class SnapshotTracker implements AutoCloseable {
     /** An idle gateway stays close enough to the end of the log for its next write to be folded. */
     private static final long POLL_INTERVAL_MILLIS = 50;
 
+    /** How long a response proves the catalog recent enough for a check of privileges. It spans several polls. */
+    private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * POLL_INTERVAL_MILLIS);
+
     private static final long WATCH_TIMEOUT_MILLIS = 500;
     /** Further refreshes wait for a response, and so share larger calls when the leader is busy. See journal/read-timestamps.md. */
     private static final int MAX_CALLS_PER_LOOP = 2;
@@ -47,9 +50,13 @@ public final class SnapshotTracker implements AutoCloseable {
     private final SharedCall<ClusterSnapshot> gatewayRefresh;
     private final Map<CarrierLoop, SharedCall<ClusterSnapshot>> loopRefreshes = new ConcurrentHashMap<>();
 
+    /** {@link #LEASE_NANOS} after the start of a call whose response is in {@link #view}. A race can only shorten it. */
+    private volatile long leaseEndNanos;
+
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
         this.platform = platform;
+        leaseEndNanos = platform.getNanos();
         gatewayRefresh =
                 new SharedCall<>(this::callLeader, Runnable::run, this::getMaxGatewayCallCount, platform::getNanos);
     }
@@ -71,6 +78,16 @@ public final class SnapshotTracker implements AutoCloseable {
     /** Returns a view that includes everything committed before the call. */
     public ClusterSnapshot refreshSnapshot(Cancellation cancellation) {
         return new RetryPolicy(platform, cancellation).repeatUntilAnswered(this::startRefresh);
+    }
+
+    /** Returns a view that includes every commit after which a call of {@link #awaitLeaseExpiry} has returned, on any gateway. */
+    public ClusterSnapshot getLeasedSnapshot(Cancellation cancellation) {
+        return platform.getNanos() - leaseEndNanos < 0 ? getSnapshot() : refreshSnapshot(cancellation);
+    }
+
+    /** Waits until each gateway knows what has committed so far, or must ask the leader. The clocks' rates may differ by a tenth. */
+    public void awaitLeaseExpiry() {
+        platform.sleep(LEASE_NANOS + LEASE_NANOS / 10, new Cancellation());
     }
 
     /** Refreshes the view if the leader answers. Without it the view is only older, which every caller tolerates. */
@@ -117,12 +134,15 @@ public final class SnapshotTracker implements AutoCloseable {
         RecentWrites.Request writeRequest = writes.createRequest(current.responseTimestamp());
         SequencerProtocol.StateRequest request = new SequencerProtocol.StateRequest(
                 known.catalog().version(), known.topology().version(), writeRequest);
+        long startNanos = platform.getNanos();
         return leader.readState(SequencerProtocol.READ_STATE, request, CALL_TIMEOUT_MILLIS)
                 .thenApply(response -> {
                     if (writeRequest != null && response.writes() != null) {
                         writes.applyWrites(writeRequest, response.writes(), response.timestamp());
                     }
-                    return installSnapshot(known, response);
+                    ClusterSnapshot received = installSnapshot(known, response);
+                    leaseEndNanos = startNanos + LEASE_NANOS;
+                    return received;
                 });
     }
 

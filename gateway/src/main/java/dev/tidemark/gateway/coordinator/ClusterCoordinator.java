@@ -131,6 +131,16 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     }
 
     @Override
+    public Catalog getLeasedCatalog(Cancellation cancellation) {
+        return cluster.snapshots().getLeasedSnapshot(cancellation).catalog();
+    }
+
+    @Override
+    public void awaitCatalogLeases() {
+        cluster.snapshots().awaitLeaseExpiry();
+    }
+
+    @Override
     public long readLatestTimestamp(Cancellation cancellation) {
         return cluster.snapshots().refreshSnapshot(cancellation).timestamp();
     }

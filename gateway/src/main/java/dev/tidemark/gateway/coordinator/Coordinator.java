@@ -41,6 +41,12 @@ public interface Coordinator {
     /** Returns a catalog that includes every change committed before the call. */
     Catalog refreshCatalog(Cancellation cancellation);
 
+    /** Returns a catalog that includes every change that {@link #awaitCatalogLeases} has followed. It normally asks no other node. */
+    Catalog getLeasedCatalog(Cancellation cancellation);
+
+    /** Waits until {@link #getLeasedCatalog} includes the changes committed before the call, on every gateway. */
+    void awaitCatalogLeases();
+
     /** Returns a timestamp that includes every transaction committed before the call. */
     long readLatestTimestamp(Cancellation cancellation);
 

@@ -21,6 +21,11 @@ public final class SessionCatalog {
         return edits == null ? resolverWithoutEdits : edits.getResolver();
     }
 
+    /** Returns what applies the transaction's DDL so far to a shared catalog. It throws as the result of {@link #getResolver} does. */
+    public UnaryOperator<Catalog> getEditResolver() {
+        return edits == null ? UnaryOperator.identity() : edits.getResolver();
+    }
+
     /** Applies the result of {@link #getResolver} to {@code shared}. */
     public Catalog resolveCatalog(Catalog shared) {
         return getResolver().apply(shared);

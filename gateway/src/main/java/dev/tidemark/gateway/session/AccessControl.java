@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
@@ -22,22 +23,32 @@ import dev.tidemark.sql.catalog.UserDefinition.Role;
 import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.DataStatement;
+import dev.tidemark.sql.syntax.Definition;
+import dev.tidemark.sql.syntax.StatementKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks statements against the privileges of the session's current user: when they start, and again with each catalog that they run with.
  * A write commits only under the catalog that it was last planned with, so none commits after its user has lost a privilege.
+ * A read is checked under a leased catalog, and a revocation is acknowledged only after the leases from before it have ended.
+ * The transaction's own DDL counts from its next statement on.
  * For the session's thread only.
  */
 final class AccessControl {
     private final GatewayServices services;
     private final SessionActivity activity;
     private final SessionSettings settings;
+    private final SessionCatalog sessionCatalog;
+
+    /** Whether the open transaction or pipeline has a statement that may take privileges away. */
+    private boolean hasRevocation;
 
     /** These are from the latest catalog that the session has seen. */
     private long catalogVersion;
@@ -61,7 +72,12 @@ final class AccessControl {
         }
     }
 
-    AccessControl(GatewayServices services, SessionActivity activity, SessionSettings settings) {
+    AccessControl(
+            GatewayServices services,
+            SessionActivity activity,
+            SessionSettings settings,
+            SessionCatalog sessionCatalog) {
+        this.sessionCatalog = sessionCatalog;
         this.services = services;
         this.activity = activity;
         this.settings = settings;
@@ -108,32 +124,51 @@ final class AccessControl {
         return settings.getValues().currentUserName();
     }
 
-    /** Returns {@code name} as of {@code catalog}, or of a later one that the session has seen. It has nothing if the session may no longer assume it. */
+    /**
+     * Returns {@code name} as of {@code catalog} or, if that is shared, of a later one that the session has seen. It has nothing if the
+     * session may no longer assume it.
+     */
     private Identity resolveIdentity(String name, Catalog catalog) {
+        if (catalog.isPrivate()) {
+            return createIdentity(name, catalog.users(), catalog.getPrivileges());
+        }
         observeCatalog(catalog);
         if (identity == null || !identity.name().equals(name)) {
-            identity = findAssumableUser(name) instanceof UserDefinition assumed
-                    ? new Identity(name, privileges.resolveRole(assumed, users), privileges.collectRoleNames(name))
-                    : new Identity(name, Role.RESTRICTED, Set.of());
+            identity = createIdentity(name, users, privileges);
         }
         return identity;
     }
 
-    private @Nullable UserDefinition findAssumableUser(String name) {
-        UserDefinition own = Objects.requireNonNull(user);
+    private Identity createIdentity(String name, Map<String, UserDefinition> knownUsers, Privileges granted) {
+        return findAssumableUser(name, knownUsers, granted) instanceof UserDefinition assumed
+                ? new Identity(name, granted.resolveRole(assumed, knownUsers), granted.collectRoleNames(name))
+                : new Identity(name, Role.RESTRICTED, Set.of());
+    }
+
+    /** A transaction that has dropped the session's own user goes on as that user. */
+    private @Nullable UserDefinition findAssumableUser(
+            String name, Map<String, UserDefinition> knownUsers, Privileges granted) {
+        UserDefinition own = knownUsers.getOrDefault(activity.getLogin().userName(), Objects.requireNonNull(user));
         if (name.equals(own.name())) {
             return own;
         }
         return own.role() == Role.ADMINISTRATOR
-                        || privileges.collectRoleNames(own.name()).contains(name)
-                ? users.get(name)
+                        || granted.collectRoleNames(own.name()).contains(name)
+                ? knownUsers.get(name)
                 : null;
+    }
+
+    /** Returns the catalog whose privileges hold for a statement under {@code shared}, after the DDL that {@code edits} applies. */
+    private Catalog applyEdits(UnaryOperator<Catalog> edits, Catalog shared) {
+        observeCatalog(shared);
+        return edits.apply(shared);
     }
 
     /** SET ROLE. */
     void checkMayAssumeRole(String name) {
-        if (!name.equals(refreshUser().name()) && findAssumableUser(name) == null) {
-            throw users.containsKey(name)
+        Catalog catalog = applyEdits(sessionCatalog.getEditResolver(), refreshCatalog());
+        if (findAssumableUser(name, catalog.users(), catalog.getPrivileges()) == null) {
+            throw catalog.users().containsKey(name)
                     ? new SqlException(
                             SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"")
                     : new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
@@ -144,12 +179,17 @@ final class AccessControl {
     void checkStatement(
             CompiledStatement statement, Function<Catalog, CompiledStatement> planner, boolean readOnlyTransaction) {
         String name = getCurrentUserName();
-        if (findDenial(name, statement, services.coordinator().getCatalog()) != null) {
+        UnaryOperator<Catalog> edits = getEdits(statement);
+        Catalog shared = readsRelation(statement)
+                ? services.coordinator().getLeasedCatalog(activity.getCancellation())
+                : services.coordinator().getCatalog();
+        if (findDenial(name, statement, applyEdits(edits, shared)) != null) {
             // The privilege may just have been granted through another gateway, or the plan may name a relation that
             // has been replaced.
             Catalog latest = refreshCatalog();
-            checkPrivileges(name, planner.apply(latest), latest);
+            createCheck(statement).accept(planner.apply(latest), latest);
         }
+        hasRevocation |= mayRevoke(statement);
         if (readOnlyTransaction && isWrite(statement)) {
             throw createReadOnlyRefusal(getCommandName(statement));
         }
@@ -160,11 +200,61 @@ final class AccessControl {
         }
     }
 
-    /** Throws unless the user {@code name} may run {@code statement} under the shared {@code catalog}, with which it must have been planned. */
-    void checkPrivileges(String name, CompiledStatement statement, Catalog catalog) {
-        if (findDenial(name, statement, catalog) instanceof SqlException denial) {
-            throw denial;
+    /**
+     * Returns what throws unless the current user may run a plan of {@code statement} at this point of its transaction. It takes that plan,
+     * and the shared catalog with which it was planned.
+     */
+    BiConsumer<CompiledStatement, Catalog> createCheck(CompiledStatement statement) {
+        String name = getCurrentUserName();
+        UnaryOperator<Catalog> edits = getEdits(statement);
+        return (planned, shared) -> {
+            if (findDenial(name, planned, applyEdits(edits, shared)) instanceof SqlException denial) {
+                throw denial;
+            }
+        };
+    }
+
+    /** ROLLBACK must not fail by a conflict, and a subscription or a read of the past is planned without its transaction's DDL. */
+    private UnaryOperator<Catalog> getEdits(CompiledStatement statement) {
+        return statement.getKind() == StatementKind.SESSION
+                        || statement.getKind() == StatementKind.SUBSCRIBE
+                        || StatementPreparer.readsPast(statement.parsed())
+                ? UnaryOperator.identity()
+                : sessionCatalog.getEditResolver();
+    }
+
+    /** Precedes ReadyForQuery, so that a revocation which has committed then holds on every gateway. */
+    void endPipeline(boolean isInBlock, boolean hasCommitted) {
+        if (hasRevocation && (hasCommitted || !isInBlock)) {
+            services.coordinator().awaitCatalogLeases();
         }
+        hasRevocation &= isInBlock;
+    }
+
+    /** Returns whether the client may learn something about stored rows before a commit has checked its privileges. */
+    private static boolean readsRelation(CompiledStatement statement) {
+        return statement.getKind() != StatementKind.BLIND_WRITE
+                && !statement.planned().privileges().isEmpty();
+    }
+
+    private static boolean mayRevoke(CompiledStatement statement) {
+        return statement.getKind() == StatementKind.DDL
+                && switch (statement.parsed().node()) {
+                    case Definition.GrantPrivileges grant -> !grant.isGranted();
+                    case Definition.GrantRoles grant -> !grant.isGranted();
+                    case Definition.AlterUser alter ->
+                        alter.options().role() != null && alter.options().role() != Role.ADMINISTRATOR;
+                    case Definition.DropUser _ -> true;
+                    default -> false;
+                };
+    }
+
+    /** Returns {@code error} without the values that the user {@code name} may not read under {@code catalog}. */
+    SqlError hideUnreadableKey(SqlError error, String name, Catalog catalog) {
+        return ViolatedKeys.hideUnreadableKey(
+                error,
+                catalog,
+                tableId -> resolveIdentity(name, catalog).hasPrivilege(catalog, tableId, Privilege.SELECT));
     }
 
     private @Nullable SqlException findDenial(String name, CompiledStatement statement, Catalog catalog) {
@@ -193,9 +283,14 @@ final class AccessControl {
         return null;
     }
 
+    private Catalog getEditedCatalog() {
+        return applyEdits(
+                sessionCatalog.getEditResolver(), services.coordinator().getLeasedCatalog(activity.getCancellation()));
+    }
+
     /** {@code currval} and {@code lastval}. */
     boolean mayReadSequence(int sequenceId) {
-        Catalog catalog = services.coordinator().getCatalog();
+        Catalog catalog = getEditedCatalog();
         Identity current = resolveIdentity(getCurrentUserName(), catalog);
         return current.hasPrivilege(catalog, sequenceId, Privilege.USAGE)
                 || current.hasPrivilege(catalog, sequenceId, Privilege.SELECT);
@@ -203,7 +298,7 @@ final class AccessControl {
 
     /** {@code nextval} in a query. */
     void checkSequenceUsage(int sequenceId) {
-        Catalog catalog = services.coordinator().getCatalog();
+        Catalog catalog = getEditedCatalog();
         if (!resolveIdentity(getCurrentUserName(), catalog).hasPrivilege(catalog, sequenceId, Privilege.USAGE)) {
             throw createDenial(getCurrentUserName(), Privilege.USAGE, sequenceId, catalog);
         }
@@ -217,11 +312,11 @@ final class AccessControl {
      * catalog is at least as recent as each batch.
      */
     UpdateCursor guardSubscription(UpdateCursor subscription, CompiledStatement statement, boolean usesSlot) {
-        String name = getCurrentUserName();
+        BiConsumer<CompiledStatement, Catalog> check = createCheck(statement);
         return Cursors.create(
                 () -> {
                     List<Update> batch = subscription.next();
-                    checkPrivileges(name, statement, services.coordinator().getCatalog());
+                    check.accept(statement, services.coordinator().getCatalog());
                     if (usesSlot) {
                         SlotClient.checkPrivilege(getUser());
                     }

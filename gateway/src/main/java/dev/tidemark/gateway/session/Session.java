@@ -78,7 +78,7 @@ final class Session implements AutoCloseable {
         this.activity = activity;
         this.settings = settings;
         this.work = work;
-        this.access = new AccessControl(services, activity, settings);
+        this.access = new AccessControl(services, activity, settings, catalog);
         settings.setRoleCheck(access::checkMayAssumeRole);
         SessionResources resources = new SessionResources(
                 services.coordinator(),
@@ -253,9 +253,12 @@ final class Session implements AutoCloseable {
 
     private void sendError(SqlError failure, boolean endsPipeline) {
         Catalog editedCatalog = catalog.findEditedCatalog();
-        SqlError error = UniqueViolations.addTableName(
-                machine.handleError(failure),
-                Objects.requireNonNullElse(editedCatalog, services.coordinator().getCatalog()));
+        String userName = access.getCurrentUserName();
+        SqlError handled = machine.handleError(failure);
+        Catalog definitions =
+                Objects.requireNonNullElse(editedCatalog, services.coordinator().getCatalog());
+        SqlError error =
+                access.hideUnreadableKey(UniqueViolations.addTableName(handled, definitions), userName, definitions);
         // A pool would keep a fenced session, and fail the writes of all its clients.
         if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);
@@ -285,6 +288,7 @@ final class Session implements AutoCloseable {
         if (!inBlock) {
             store.endTransaction(true);
         }
+        access.endPipeline(inBlock, machine.hasCommittedInPipeline());
         machine.endPipeline();
         settings.endPipeline(machine.getPosition(), writer::writeParameterStatus);
         queries.endPipeline();

@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -487,8 +488,8 @@ final class StatementExecutor {
             Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
         Statement.Digest digest =
                 StatementDigests.createDigest(resources.activity().getLogin(), portal, null);
-        String userName = access.getCurrentUserName();
-        Consumer<Catalog> accessCheck = catalog -> access.checkPrivileges(userName, portal.getPlan(), catalog);
+        BiConsumer<CompiledStatement, Catalog> check = access.createCheck(portal.getPlan());
+        Consumer<Catalog> accessCheck = catalog -> check.accept(portal.getPlan(), catalog);
         DdlExecutor executor =
                 new DdlExecutor(resources, services.users(), ddl, context, digest.getAsLong(), accessCheck);
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
@@ -512,13 +513,13 @@ final class StatementExecutor {
     private Statement createStatement(
             Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
         List<LockPlan> locks = portal.getPlan().planned().locks();
-        String userName = access.getCurrentUserName();
+        BiConsumer<CompiledStatement, Catalog> accessCheck = access.createCheck(portal.getPlan());
         int partCount = portal.getPlan().executables().size();
         UnaryOperator<Catalog> resolver = preparer.getResolver(portal.getPlan().parsed());
         Statement statement = new Statement(
                 catalog -> {
                     ExecutablePlan plan = portal.getExecutable(resolver.apply(catalog), partIndex, partCount);
-                    access.checkPrivileges(userName, portal.getPlan(), catalog);
+                    accessCheck.accept(portal.getPlan(), catalog);
                     return plan;
                 },
                 () -> StatementPreparer.readsPast(portal.getPlan().parsed())

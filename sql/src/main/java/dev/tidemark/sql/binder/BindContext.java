@@ -56,6 +56,7 @@ public final class BindContext {
     private final SessionCalls sessionCalls = new SessionCalls();
     private final Map<Integer, Set<Privilege>> privileges = new TreeMap<>();
     private final WriteParts writeParts = new WriteParts(this);
+    private final ProtectedViews protectedViews = new ProtectedViews();
     private final RowOrders rowOrders = new RowOrders(planning);
 
     /** The elements of {@code parameterTypes} that are unknown are inferred from their uses. */
@@ -76,6 +77,10 @@ public final class BindContext {
 
     public WriteParts getWriteParts() {
         return writeParts;
+    }
+
+    public ProtectedViews getProtectedViews() {
+        return protectedViews;
     }
 
     public PlanningContext getPlanning() {

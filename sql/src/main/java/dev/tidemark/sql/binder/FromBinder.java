@@ -134,8 +134,9 @@ final class FromBinder {
             context.getDependencyIds().add(view.id());
             context.requirePrivilege(view.id(), Privilege.SELECT);
             Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
+            Relation rows = context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation()));
             return new Source(
-                    context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation())),
+                    context.getProtectedViews().protectView(context.getCatalog(), view, planning, rows),
                     Scope.addOrigins(
                             createFields(name.name(), view.columnNames(), projection.columns()),
                             index -> new ResultColumn.Origin(view.id(), index + 1)));

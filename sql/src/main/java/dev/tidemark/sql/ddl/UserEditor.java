@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Privileges;
@@ -34,7 +35,7 @@ final class UserEditor {
                 applyOptions(
                         new UserDefinition(
                                 create.name(),
-                                UserDefinition.Role.READ_ONLY,
+                                hasVersion6() ? UserDefinition.Role.RESTRICTED : UserDefinition.Role.READ_ONLY,
                                 null,
                                 Map.of(),
                                 ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
@@ -77,9 +78,9 @@ final class UserEditor {
         if (options.mayLogIn() != null) {
             catalog.setPrivileges(catalog.getPrivileges().withLogin(user.name(), options.mayLogIn()));
         }
-        if (changed.role() == UserDefinition.Role.ADMINISTRATOR
-                && catalog.getPrivileges().noLoginNames().contains(user.name())) {
-            throw SqlException.createUnsupported("an administrator with NOLOGIN");
+        if (changed.role() == UserDefinition.Role.ADMINISTRATOR && !mayLogIn(changed) && !hasVersion6()) {
+            // A gateway of release 0.5.0 would let the last administrator that can log in be dropped.
+            throw SqlException.createUnsupported("an administrator with NOLOGIN before the cluster version is raised");
         }
         users.put(user.name(), changed);
     }
@@ -120,7 +121,16 @@ final class UserEditor {
     }
 
     private boolean hasAdministrator() {
-        return users.values().stream().anyMatch(user -> user.role() == UserDefinition.Role.ADMINISTRATOR);
+        return users.values().stream()
+                .anyMatch(user -> user.role() == UserDefinition.Role.ADMINISTRATOR && mayLogIn(user));
+    }
+
+    private boolean mayLogIn(UserDefinition user) {
+        return !catalog.getPrivileges().noLoginNames().contains(user.name());
+    }
+
+    private boolean hasVersion6() {
+        return catalog.buildCatalog().hasReached(ClusterVersion.V0_6);
     }
 
     static String describeMissingUser(String name) {

@@ -5,6 +5,7 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Barriers;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EquiCondition;
 import dev.tidemark.sql.logical.Relation;
@@ -131,7 +132,8 @@ final class CostModel {
             case Relation.Extend extend -> estimate(extend.input());
             case Relation.Ordinal ordinal -> estimate(ordinal.input());
             case Relation.Sort sort -> estimate(sort.input());
-            case Relation.FlatMap flatMap -> scaleRows(estimate(flatMap.input()), UNKNOWN_ROW_COUNT);
+            case Relation.FlatMap flatMap ->
+                scaleRows(estimate(flatMap.input()), Barriers.isBarrier(flatMap) ? 1 : UNKNOWN_ROW_COUNT);
             case Relation.Join join ->
                 estimateJoin(join, Relations.getOutputIds(join.right()), estimate(join.left()), estimate(join.right()));
             case Relation.Aggregate aggregate -> {

@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.logical.Barriers;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.EqualValues;
 import dev.tidemark.sql.logical.PlanImporter;
@@ -114,12 +115,14 @@ public final class Optimizer {
                         scan, ComputedIndex.restoreConstants(List.of(scan), predicates, statistics), statistics);
             case Relation.FlatMap flatMap -> {
                 BitSet definedIds = ColumnSets.collectIds(flatMap.columns());
+                Predicate<Expression> isBlocked =
+                        Barriers.isBarrier(flatMap) ? Barriers.createFailureTest(flatMap) : _ -> false;
                 yield pushIntoInputs(
                         statistics.isEnabled() && WindowLimits.match(flatMap) instanceof WindowLimits window
                                 ? window.limitByRowNumber(predicates)
                                 : flatMap,
                         predicates,
-                        predicate -> !ColumnSets.readsAny(predicate, definedIds));
+                        predicate -> !ColumnSets.readsAny(predicate, definedIds) && !isBlocked.test(predicate));
             }
             case Relation.Aggregate aggregate -> optimizeAggregate(aggregate, predicates);
             case Relation.TopK topK -> optimizeTopK(topK, predicates);

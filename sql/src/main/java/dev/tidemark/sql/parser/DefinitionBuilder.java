@@ -376,7 +376,7 @@ final class DefinitionBuilder {
         return node instanceof ExpressionNode.Collate collate ? collate.operand() : node;
     }
 
-    /** As in PostgreSQL, CREATE ROLE gives neither privileges nor a login, unless it names a role. */
+    /** As in PostgreSQL, CREATE ROLE gives neither privileges nor a login, unless its options do. */
     private static Definition.UserOptions buildUserOptions(List<UserOptionContext> options, boolean createsRole) {
         List<Boolean> logins = new ArrayList<>();
         List<UserDefinition.Role> roles = new ArrayList<>();
@@ -404,7 +404,8 @@ final class DefinitionBuilder {
         if (roles.size() > 1 || passwords.size() > 1 || replications.size() > 1 || logins.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
         }
-        if (createsRole && roles.isEmpty()) {
+        if (createsRole) {
+            // The first element of each list counts, so these are defaults.
             roles.add(UserDefinition.Role.RESTRICTED);
             logins.add(false);
         }

@@ -387,6 +387,7 @@ final class DataStatementPlanner {
     }
 
     private Plan createPlan(Optimizer optimizer, Relation relation, List<Expression> outputs) {
+        context.getProtectedViews().checkStatement(relation);
         Plan plan = optimizer.createPlan(relation, outputs);
         callsSystemFunction |= !context.getPlanning().getDirectCalls().isEmpty()
                 && Plans.containsNode(

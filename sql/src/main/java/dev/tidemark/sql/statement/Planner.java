@@ -50,9 +50,13 @@ public final class Planner {
         return switch (statement.node()) {
             case DataStatement original -> {
                 DataStatement data = DirectCallCollector.moveCallToFrom(original, systemCatalog);
-                new DirectCallCollector(context.getPlanning().getDirectCalls()).visitStatement(data);
-                yield new DataStatementPlanner(context, Statistics.create(probeResults, parameterTypes.size()))
-                        .planStatement(data);
+                PlannedStatement planned = planData(data, context, probeResults, parameterTypes.size());
+                if (context.getProtectedViews().lacksBarriers()) {
+                    BindContext protecting = new BindContext(catalog, systemCatalog, parameterTypes);
+                    protecting.getProtectedViews().enableBarriers();
+                    planned = planData(data, protecting, probeResults, parameterTypes.size());
+                }
+                yield planned;
             }
             case Definition definition ->
                 new PlannedStatement(
@@ -60,6 +64,12 @@ public final class Planner {
             case SessionCommand command ->
                 new PlannedStatement(new Action.Session(command), context.getParameterTypes(), null);
         };
+    }
+
+    private static PlannedStatement planData(
+            DataStatement data, BindContext context, Map<Probe, Long> probeResults, int parameterCount) {
+        new DirectCallCollector(context.getPlanning().getDirectCalls()).visitStatement(data);
+        return new DataStatementPlanner(context, Statistics.create(probeResults, parameterCount)).planStatement(data);
     }
 
     /** Returns the arguments of EXECUTE as expressions of {@code parameterTypes} that read no columns. */

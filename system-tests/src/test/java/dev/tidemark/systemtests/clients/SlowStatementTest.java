@@ -23,7 +23,7 @@ class SlowStatementTest extends ThreeNodeFixture {
         for (String statement : new String[] {
             "CREATE TABLE trucks (id int PRIMARY KEY, dock int)",
             "INSERT INTO trucks SELECT n, n % 10 FROM generate_series(1, 100) n",
-            "CREATE USER driver",
+            "CREATE USER driver READ ONLY",
             "SELECT pg_stat_statements_reset()"
         }) {
             assertThat(administrator.runQuery(statement)).doesNotContain("E(");
@@ -91,7 +91,7 @@ class SlowStatementTest extends ThreeNodeFixture {
             assertThat(driver.queryRow(query)).isEqualTo("1");
         }
         administrator.runQuery("DROP USER driver");
-        administrator.runQuery("CREATE USER driver");
+        administrator.runQuery("CREATE USER driver READ ONLY");
         try (WireClient driver = WireClient.connect(cluster.getSqlPort(1), "user", "driver")) {
             assertThat(driver.queryRow(query)).isEqualTo("0");
         }

@@ -19,7 +19,7 @@ final class SampleDatabase {
             "CREATE INDEX ON parcels (depot_id)",
             "CREATE MATERIALIZED VIEW loads AS SELECT depot_id, sum(weight) AS weight FROM parcels GROUP BY depot_id",
             "CREATE MATERIALIZED VIEW named_loads AS SELECT name, count(*) AS parcel_count FROM parcels p JOIN depots d ON d.id = p.depot_id GROUP BY name",
-            "CREATE USER auditor",
+            "CREATE USER auditor READ ONLY",
             "INSERT INTO depots (name) VALUES ('north'), ('south')",
             "INSERT INTO parcels SELECT i, 1 + i % 2, 1.5, '{\"fragile\": true}' FROM generate_series(1, 10000) AS i",
             "INSERT INTO notes VALUES ('same'), ('same'), (NULL)",

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Privileges on the paths that outlast a statement. {@code privileges.sql} compares single statements with PostgreSQL. */
 class PrivilegeTest extends ProtocolFixture {
@@ -50,6 +51,75 @@ class PrivilegeTest extends ProtocolFixture {
             assertThat(driver.runQuery(statement)).doesNotContain("E(");
             administer("REVOKE ALL ON t FROM driver");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "GRANT SELECT ON t TO driver | REVOKE SELECT ON t FROM driver",
+                "GRANT SELECT ON t TO fleet; GRANT fleet TO driver | REVOKE fleet FROM driver",
+                "ALTER USER driver ADMINISTRATOR | ALTER USER driver RESTRICTED",
+                "GRANT SELECT ON t TO driver | BEGIN; REVOKE SELECT ON t FROM driver; COMMIT; BEGIN"
+            })
+    void revocationAppliesToTheNextQueryOfAnOpenTransaction(String grant, String revocation) {
+        for (int round = 0; round < 5; round++) {
+            administer(grant);
+            assertThat(driver.runQuery("BEGIN; SELECT v FROM t")).contains("D(0)");
+            administer(revocation);
+            assertThat(driver.runQuery("SELECT v FROM t")).endsWith("E(42501) Z(E)");
+            driver.runQuery("ROLLBACK");
+            administer("ROLLBACK");
+        }
+    }
+
+    @Test
+    void privilegesOfATransactionsOwnDdlApplyToItsLaterStatements() {
+        administer("GRANT INSERT ON t TO fleet");
+        assertThat(client.runQuery("BEGIN; REVOKE INSERT ON t FROM fleet; SET LOCAL ROLE fleet; " + formatInsert(1)))
+                .endsWith("E(42501) Z(E)");
+        client.runQuery("ROLLBACK");
+
+        assertThat(client.runQuery("""
+                        BEGIN; SET LOCAL ROLE fleet; %s; RESET ROLE; REVOKE INSERT ON t FROM fleet;
+                        CREATE ROLE loader; GRANT INSERT ON t TO loader; SET LOCAL ROLE loader; %s;
+                        RESET ROLE; DROP ROLE loader; COMMIT""".formatted(formatInsert(2), formatInsert(3))))
+                .as(client::getLastMessage)
+                .doesNotContain("E(");
+        assertThat(readTable()).isEqualTo("0=0 2=0 3=0");
+
+        assertThat(
+                        client.runQuery(
+                                "BEGIN; SAVEPOINT s; GRANT SELECT ON t TO fleet; ROLLBACK TO s; SET LOCAL ROLE fleet; SELECT v FROM t"))
+                .endsWith("E(42501) Z(E)");
+    }
+
+    @Test
+    void newUserHasOnlyItsGrants() {
+        administer("CREATE USER kiosk");
+        try (WireClient kiosk = WireClient.connect(cluster.getSqlPort(1), "user", "kiosk")) {
+            assertThat(kiosk.runQuery("SELECT v FROM t")).endsWith(DENIED);
+            administer("GRANT SELECT ON t TO kiosk");
+            assertThat(kiosk.runQuery("SELECT v FROM t")).contains("D(0)");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SUPERUSER", "READ WRITE", "READ ONLY", "RESTRICTED"})
+    void roleCannotLogInWhateverElseItMayDo(String option) {
+        administer("DROP ROLE fleet; CREATE ROLE fleet " + option);
+        try (WireClient session = WireClient.openSocket(cluster.getSqlPort(1))) {
+            assertThat(session.addStartup("user", "fleet").readUntilReady()).contains("E(28000)");
+        }
+        assertThat(observer.runQuery("ALTER USER tidemark READ WRITE")).isEqualTo("E(55000) Z(I)");
+        assertThat(observer.runQuery("ALTER USER tidemark NOLOGIN")).isEqualTo("E(55000) Z(I)");
+    }
+
+    @Test
+    void md5HashIsNoPassword() {
+        assertThat(observer.runQuery("ALTER USER driver PASSWORD 'md5" + "0a".repeat(16) + "'"))
+                .isEqualTo("E(0A000) Z(I)");
+        administer("ALTER USER driver PASSWORD 'md5 is weak'");
     }
 
     @Test
