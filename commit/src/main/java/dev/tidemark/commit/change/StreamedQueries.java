@@ -86,11 +86,7 @@ final class StreamedQueries {
     }
 
     private static StatementContext removeDecodedParameters(StatementContext context) {
-        return new StatementContext(
-                Row.wrapEncoded(context.parameters().getEncoded()),
-                context.startMicros(),
-                context.seed(),
-                context.settings());
+        return context.withParameters(Row.wrapEncoded(context.parameters().getEncoded()));
     }
 
     /** Adds a query without a plan that sees no statement, and that any change to {@code reads} invalidates. */

@@ -239,7 +239,7 @@ public final class SessionActivity {
         phase = inTransactionBlock ? Phase.IDLE_IN_TRANSACTION : Phase.IDLE;
     }
 
-    /** Returns the start time, which is the statement's value of {@code now()}. */
+    /** Returns the start time, which is the statement's value of {@code statement_timestamp()}. */
     public long beginStatement(String visibleText) {
         long nowMicros = toMicros(clock.instant());
         statementText = visibleText;

@@ -22,19 +22,21 @@ final class CommandExecutor {
     private final StatementStore store;
     private final StatementPreparer preparer;
     private final ResultWriter results;
+    private final TransactionClock clock;
 
     CommandExecutor(
             TransactionMachine machine,
             SessionResources resources,
             StatementStore store,
             StatementPreparer preparer,
-            ResultWriter results) {
+            ResultWriter results, TransactionClock clock) {
         this.machine = machine;
         this.resources = resources;
         this.settings = resources.settings();
         this.store = store;
         this.preparer = preparer;
         this.results = results;
+        this.clock = clock;
     }
 
     void executeCommand(SessionCommand command, Portal portal, int maxRowCount) {
@@ -120,7 +122,9 @@ final class CommandExecutor {
             }
         }
         store.endTransaction(committed);
+        clock.endTransaction();
         if (chain) {
+            clock.beginTransaction();
             machine.begin();
             applyModes(new SessionCommand.TransactionModes(null, readOnly), false);
         }

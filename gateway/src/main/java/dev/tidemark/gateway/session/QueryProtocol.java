@@ -38,6 +38,7 @@ final class QueryProtocol {
     private final StatementPreparer preparer;
     private final StatementExecutor executor;
     private final FailedAssignments assignments;
+    private final TransactionClock clock;
     private boolean isTimerOfExecutedStatement;
 
     QueryProtocol(
@@ -55,7 +56,8 @@ final class QueryProtocol {
         this.access = access;
         this.store = store;
         this.preparer = new StatementPreparer(services.planCache(), resources, machine);
-        this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer);
+        this.clock = new TransactionClock(resources.coordinator()::getCatalog);
+        this.executor = new StatementExecutor(services, resources, machine, reader, access, store, preparer, clock);
         this.assignments =
                 new FailedAssignments(resources.settings().getRequestScope(), store, machine::isInTransactionBlock);
     }
@@ -63,6 +65,7 @@ final class QueryProtocol {
     /** As in PostgreSQL, a syntax error anywhere in the text fails it before any statement runs. */
     void handleQuery(String text) {
         restartTimerAfterExecution();
+        clock.beginQuery();
         assignments.setCurrentText(text);
         store.closePortal("");
         store.removeStatement("");
@@ -200,6 +203,7 @@ final class QueryProtocol {
 
     void endPipeline() {
         isTimerOfExecutedStatement = false;
+        clock.endPipeline(machine.isInTransactionBlock());
         assignments.endPipeline();
     }
 
@@ -219,11 +223,14 @@ final class QueryProtocol {
         }
         PreparedStatement named = resolveExecute(statement);
         preparer.revalidatePlan(named);
+        long startMicros = SessionActivity.getNowMicros();
+        clock.beginStatement(startMicros);
         StatementContext context = new StatementContext(
                 parameters,
-                SessionActivity.getNowMicros(),
+                startMicros,
                 executor.drawSeed(),
-                resources.settings().captureValues());
+                resources.settings().captureValues(),
+                clock.computeAgeMicros(startMicros));
         Evaluator arguments = ExpressionCompiler.compile(new Expression.Tuple(
                 planner.bindArguments(
                         execute,

@@ -61,6 +61,7 @@ final class StatementExecutor {
     private final CommandExecutor commands;
     private final StatementSeeds seeds;
     private final StatementContexts contexts;
+    private final TransactionClock clock;
     private final StatementStore store;
     private final CursorStore cursors;
 
@@ -79,7 +80,9 @@ final class StatementExecutor {
             MessageReader reader,
             AccessControl access,
             StatementStore store,
-            StatementPreparer preparer) {
+            StatementPreparer preparer,
+            TransactionClock clock) {
+        this.clock = clock;
         this.services = services;
         this.resources = resources;
         this.settings = resources.settings();
@@ -89,10 +92,10 @@ final class StatementExecutor {
         this.preparer = preparer;
         this.store = store;
         this.seeds = new StatementSeeds(services.registry().getRandom());
-        this.contexts = new StatementContexts(resources, machine, access);
+        this.contexts = new StatementContexts(resources, machine, access, clock);
         this.cursors = store.getCursors();
         this.results = new ResultWriter(resources);
-        this.commands = new CommandExecutor(machine, resources, store, preparer, results);
+        this.commands = new CommandExecutor(machine, resources, store, preparer, results, clock);
     }
 
     /** Runs or resumes {@code portal}. {@code maxRowCount} limits the rows that are sent, never those that are written. */
@@ -163,6 +166,7 @@ final class StatementExecutor {
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
                 resources.activity().beginStatement(portal.getStatement().getVisibleText());
+        clock.beginStatement(startMicros);
         if (compiled.getAction() instanceof Action.Session(SessionCommand.Fetch fetch)) {
             executeFetch(portal, fetch, maxRowCount);
             return;
@@ -298,11 +302,7 @@ final class StatementExecutor {
                 (String) change[1].evaluate(Row.EMPTY, context),
                 change[2].isTrue(Row.EMPTY, context),
                 machine.getPosition());
-        return new StatementContext(
-                context.parameters(),
-                context.startMicros(),
-                context.seed(),
-                portal.getStatement().addLiteralZone(settings.captureValues()));
+        return context.withSettings(portal.getStatement().addLiteralZone(settings.captureValues()));
     }
 
     private void submitQuery(

@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Parameter;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.TypeCategory;
@@ -52,7 +53,7 @@ public final class BindContext {
     private final SchemaTracker schemaTracker;
     private final ImplicitReferences implicitReferences = new ImplicitReferences();
 
-    private final VolatileCalls volatileCalls = new VolatileCalls();
+    private final VolatileCalls volatileCalls;
     private final SessionCalls sessionCalls = new SessionCalls();
     private final Map<Integer, Set<Privilege>> privileges = new TreeMap<>();
     private final WriteParts writeParts = new WriteParts(this);
@@ -67,6 +68,7 @@ public final class BindContext {
         this.lockedQueries = new LockedQueries(parameterTypes.size());
         this.parameterTypes = new ArrayList<>(parameterTypes);
         Collections.replaceAll(this.parameterTypes, ParsedStatement.STRING_LITERAL_TYPE, SqlType.UNKNOWN);
+        this.volatileCalls = new VolatileCalls(Intrinsics.selectStatementStart(catalog));
         this.schemaTracker = new SchemaTracker(catalog);
         this.functions = new Functions(schemaTracker, this::assignParameterType);
     }

@@ -8,6 +8,8 @@ import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TypeDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.RelationResolver;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -49,6 +51,11 @@ public final class SchemaTracker implements RelationResolver {
     public Catalog getTypeCatalog() {
         readsTypes = true;
         return catalog;
+    }
+
+    @Override
+    public Expression getStatementStart() {
+        return Intrinsics.selectStatementStart(catalog);
     }
 
     /** Returns the definition that the statement names by {@code reference}. */

@@ -6,6 +6,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import java.util.BitSet;
@@ -30,7 +31,12 @@ final class VolatileCalls {
     /** For each call site in a query that keeps its values, the outer columns that this query reads. */
     private final Map<Integer, BitSet> cachedQueryIdsByCallSite = new HashMap<>();
 
+    private final Expression statementStart;
     private int callSiteCount;
+
+    VolatileCalls(Expression statementStart) {
+        this.statementStart = statementStart;
+    }
 
     int allocateCallSite() {
         return callSiteCount++;
@@ -40,7 +46,7 @@ final class VolatileCalls {
         return callSiteCount == 0;
     }
 
-    /** Makes each unseeded call in {@code expression} a function of the row of {@code clause}. The values of {@code uuidv7()} ascend with the rows. */
+    /** Makes each unseeded call in {@code expression} a function of the row of {@code clause}. The values of {@code uuidv7()} ascend with the statements and their rows. */
     Expression seedCalls(Expression expression, Clause clause) {
         return Expressions.rewrite(
                 expression,
@@ -49,8 +55,15 @@ final class VolatileCalls {
                                 call,
                                 argument -> argument.equals(Entropy.UNSEEDED)
                                         ? createEntropy(call, clause).toExpression()
-                                        : argument)
+                                        : selectTimeArgument(call, argument))
                         : node);
+    }
+
+    /** Stored defaults pass {@code now()} to {@code uuidv7()} too, so the time is replaced here and not in its signature. */
+    private Expression selectTimeArgument(Expression.Call call, Expression argument) {
+        return call.function().startsWith(ASCENDING_FUNCTION_PREFIX) && argument.equals(Intrinsics.NOW)
+                ? statementStart
+                : argument;
     }
 
     private Entropy createEntropy(Expression.Call call, Clause clause) {

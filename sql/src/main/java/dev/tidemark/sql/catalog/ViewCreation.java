@@ -21,7 +21,7 @@ public record ViewCreation(long startMicros, Map<String, String> settings, Map<I
     public static ViewCreation capture(Catalog catalog, Set<Integer> relationIds, StatementContext context) {
         Map<Integer, Names> names = new TreeMap<>();
         relationIds.forEach(id -> names.put(id, listNames(catalog, id)));
-        return new ViewCreation(context.startMicros(), context.settings(), names);
+        return new ViewCreation(context.getTransactionStartMicros(), context.settings(), names);
     }
 
     private static Names listNames(Catalog catalog, int relationId) {

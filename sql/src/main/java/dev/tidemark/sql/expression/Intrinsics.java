@@ -2,8 +2,10 @@ package dev.tidemark.sql.expression;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +20,7 @@ public final class Intrinsics {
     public static final String RELABEL = "$relabel";
     private static final String LITERAL = "$literal";
     private static final String START_TIME = "$start_time";
+    private static final String STATEMENT_TIME = "$statement_time";
     private static final String SEED = "$seed";
     private static final String SETTING = "$setting";
     private static final String REPRESENTATION = "$representation";
@@ -30,8 +33,10 @@ public final class Intrinsics {
     /** Holds the results of {@code currval} and {@code lastval}. No client can set it. */
     public static final String SEQUENCE_VALUES_SETTING = "$sequence_values";
 
-    /** The value of {@code now()}. */
+    /** The value of {@code now()}, which is the start of the transaction. */
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
+    /** The value of {@code statement_timestamp()}. Plans get it from {@link #selectStatementStart}. */
+    public static final Expression STATEMENT_START = new Expression.Call(STATEMENT_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The name of the session's time zone. */
     public static final Expression TIME_ZONE = createSetting(TIME_ZONE_SETTING);
 
@@ -49,9 +54,14 @@ public final class Intrinsics {
         return new Expression.Call(SETTING, List.of(name), SqlType.TEXT);
     }
 
-    /** Returns the hidden key of the row with the bigint {@code ordinal}. Keys of later statements sort later. */
-    public static Expression createRowId(Expression ordinal) {
-        return new Expression.Call(ROW_ID, List.of(NOW, STATEMENT_SEED, ordinal), SqlType.BYTEA);
+    /** Returns the start of the statement. Below {@link ClusterVersion#V0_6}, that is also the value of {@link #NOW}. */
+    public static Expression selectStatementStart(Catalog catalog) {
+        return catalog.hasReached(ClusterVersion.V0_6) ? STATEMENT_START : NOW;
+    }
+
+    /** Returns the hidden key of the row with the bigint {@code ordinal}. Keys with a later {@code statementStart} sort later. */
+    public static Expression createRowId(Expression statementStart, Expression ordinal) {
+        return new Expression.Call(ROW_ID, List.of(statementStart, STATEMENT_SEED, ordinal), SqlType.BYTEA);
     }
 
     public static boolean isRowId(Expression.Call call) {
@@ -88,14 +98,14 @@ public final class Intrinsics {
         return node instanceof Expression.Parameter
                 || (node instanceof Expression.Call call
                         && switch (call.function()) {
-                            case START_TIME, SEED, SETTING -> true;
+                            case START_TIME, STATEMENT_TIME, SEED, SETTING -> true;
                             default -> false;
                         });
     }
 
     /** Returns whether {@code node} has another value in each execution of its statement. */
     public static boolean readsTimeOrSeed(Expression node) {
-        return node.equals(NOW) || node.equals(STATEMENT_SEED) || node.equals(Entropy.UNSEEDED);
+        return node.equals(NOW) || node.equals(STATEMENT_START) || node.equals(STATEMENT_SEED) || node.equals(Entropy.UNSEEDED);
     }
 
     static @Nullable String getSettingName(Expression node) {
@@ -111,11 +121,8 @@ public final class Intrinsics {
     public static @Nullable Evaluator compileCall(Expression.Call call, Evaluator[] arguments) {
         return switch (call.function()) {
             case RELABEL, LITERAL -> arguments[0];
-            case START_TIME ->
-                (_, context) -> {
-                    Verify.verify(context != StatementContext.EMPTY, "now() was evaluated without a statement context");
-                    return context.startMicros();
-                };
+            case START_TIME -> (_, context) -> checkHasTime(context).getTransactionStartMicros();
+            case STATEMENT_TIME -> (_, context) -> checkHasTime(context).startMicros();
             case SEED -> (_, context) -> context.seed();
             case SETTING ->
                 (row, context) -> arguments[0].evaluate(row, context) instanceof String name
@@ -138,6 +145,11 @@ public final class Intrinsics {
                 };
             default -> null;
         };
+    }
+
+    private static StatementContext checkHasTime(StatementContext context) {
+        Verify.verify(context != StatementContext.EMPTY, "the current time was evaluated without a statement context");
+        return context;
     }
 
     private static @Nullable String findSetting(String name, StatementContext context) {

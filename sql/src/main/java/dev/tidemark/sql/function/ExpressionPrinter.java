@@ -94,6 +94,9 @@ public final class ExpressionPrinter {
         if (call.equals(Intrinsics.NOW)) {
             return "now()";
         }
+        if (call.equals(Intrinsics.STATEMENT_START)) {
+            return "statement_timestamp()";
+        }
         if (isImplicitCast(call)) {
             return printNode(call.arguments().getFirst());
         }

@@ -1,6 +1,8 @@
 package dev.tidemark.sql.function;
 
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
 
 /** Supplies the catalog to casts to {@code regclass}, and learns how their results depend on it. */
 @FunctionalInterface
@@ -11,6 +13,11 @@ public interface RelationResolver {
     /** Returns the catalog for a result that depends only on its types. */
     default Catalog getTypeCatalog() {
         return getCatalog(false);
+    }
+
+    /** Returns the expression for {@code statement_timestamp()}, which depends only on the cluster version. */
+    default Expression getStatementStart() {
+        return Intrinsics.selectStatementStart(getTypeCatalog());
     }
 
     /** Reports the OID to which a literal has resolved. */

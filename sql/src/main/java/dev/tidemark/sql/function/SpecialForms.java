@@ -27,7 +27,7 @@ final class SpecialForms {
     static @Nullable Expression resolveCall(
             Functions functions, RelationResolver relations, String name, List<Expression> arguments) {
         if (arguments.isEmpty()) {
-            return resolveNullary(name);
+            return resolveNullary(relations, name);
         }
         Expression first = arguments.getFirst();
         return switch (name) {
@@ -55,10 +55,10 @@ final class SpecialForms {
         };
     }
 
-    private static @Nullable Expression resolveNullary(String name) {
+    private static @Nullable Expression resolveNullary(RelationResolver relations, String name) {
         return switch (name) {
-            case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp", "clock_timestamp" ->
-                Intrinsics.NOW;
+            case "now", "current_timestamp", "transaction_timestamp" -> Intrinsics.NOW;
+            case "statement_timestamp", "clock_timestamp" -> relations.getStatementStart();
             case "localtimestamp" -> Casts.createCast(Intrinsics.NOW, SqlType.TIMESTAMP, CastContext.EXPLICIT);
             case "localtime" -> Casts.createCast(Intrinsics.NOW, SqlType.of(TypeKind.TIME), CastContext.EXPLICIT);
             case "current_date" -> Casts.createCast(Intrinsics.NOW, SqlType.DATE, CastContext.EXPLICIT);

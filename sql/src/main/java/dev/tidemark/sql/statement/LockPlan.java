@@ -42,7 +42,7 @@ public record LockPlan(
                 Math.max(context.parameters().getValues().length, parameterIndex + LockedRows.PARAMETER_COUNT));
         values[parameterIndex] = Row.of(skippedIds.toArray());
         values[parameterIndex + 1] = candidateCount;
-        return new StatementContext(Row.of(values), context.startMicros(), context.seed(), context.settings());
+        return context.withParameters(Row.of(values));
     }
 
     /** Returns how many candidates to lock, which is {@link Long#MAX_VALUE} for all. The statement itself rejects a negative count. */

@@ -69,7 +69,7 @@ class ExpressionsTest {
 
     @Test
     void rowIdsAscendWithTimeAndOrdinal() {
-        Evaluator rowId = ExpressionCompiler.compile(Intrinsics.createRowId(COLUMN));
+        Evaluator rowId = ExpressionCompiler.compile(Intrinsics.createRowId(Intrinsics.STATEMENT_START, COLUMN));
         StatementContext later = new StatementContext(Row.EMPTY, CONTEXT.startMicros() + 1, 0, Map.of());
         assertThat(Stream.of(
                                 rowId.evaluate(Row.of(1L), CONTEXT),

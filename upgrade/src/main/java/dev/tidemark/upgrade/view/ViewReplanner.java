@@ -438,6 +438,7 @@ final class ViewReplanner {
                         node -> Plans.listOwnExpressions(node).stream().anyMatch(ViewReplanner::readsTime))) {
             bound = bound.withStorage(deferTimeLiterals(bound.plan()), null);
         }
+        bound = bound.withStorage(restoreSingleTime(bound.plan()), null);
         if (stored.materialized()) {
             bound = bound.withStorage(restoreZoneIndependentCalls(bound.plan()), null);
         }
@@ -498,6 +499,15 @@ final class ViewReplanner {
                         node -> Intrinsics.isLiteral(node) && readsTime(node)
                                 ? Expressions.getChildren(node).getFirst()
                                 : node));
+    }
+
+    /** The stored plan has one expression for all current-time functions. */
+    private static Plan restoreSingleTime(Plan plan) {
+        return Plans.mapNode(
+                plan,
+                ViewReplanner::restoreSingleTime,
+                expression -> Expressions.rewrite(
+                        expression, node -> node.equals(Intrinsics.STATEMENT_START) ? Intrinsics.NOW : node));
     }
 
     /** The first versions of {@code AT TIME ZONE} and {@code date_trunc} in a named zone ignore the session's zone, so no stored constant shows it. */
