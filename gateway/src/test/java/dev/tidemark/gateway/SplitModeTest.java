@@ -151,6 +151,38 @@ class SplitModeTest extends GatewayFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SERIALIZATION_FAILURE", "INSUFFICIENT_RESOURCES", "DISK_FULL", "LOCK_NOT_AVAILABLE", "CANNOT_CONNECT_NOW"})
+    void neverAsksToRepeatCommitWithoutRequestId(SqlState failure) {
+        assertThat(failSecondUpdate(failure)).isEqualTo("E(TM004) Z(I)");
+        assertThat(client.getLastMessage())
+                .contains("SQLSTATE " + failure.getCode(), "statement 1 at timestamp 101", "skipped: statement 2");
+
+        coordinator.commitFailure = failure;
+        assertThat(client.runPipeline(formatUpdate(2))).isEqualTo("E(" + failure.getCode() + ") Z(I)");
+
+        client.runQuery("SET tidemark.request_id = 'a'");
+        assertThat(failSecondUpdate(failure)).isEqualTo("E(" + failure.getCode() + ") Z(I)");
+    }
+
+    @Test
+    void neverAsksToRepeatCommittedBlock() {
+        client.addStatements("BEGIN", formatInsert(1), "COMMIT", "BEGIN").addMessage('H').readUntil('C');
+        client.readUntil('C');
+        client.readUntil('C');
+        coordinator.commitFailure = SqlState.SERIALIZATION_FAILURE;
+        assertThat(client.runPipeline("SET LOCAL tidemark.request_id = 'a'", formatInsert(2), "COMMIT"))
+                .endsWith("E(TM004) Z(I)");
+        assertThat(client.getDiagnosticFields('H')).singleElement().asString().contains("from statement 4");
+    }
+
+    private String failSecondUpdate(SqlState failure) {
+        client.addStatements(formatUpdate(1)).addMessage('H').readUntil('C');
+        coordinator.commitFailure = failure;
+        return client.runPipeline(formatUpdate(2));
+    }
+
     @Test
     void doesNotCallUnknownOutcomeRolledBack() {
         client.addStatements(formatUpdate(1)).addMessage('H').readUntil('C');

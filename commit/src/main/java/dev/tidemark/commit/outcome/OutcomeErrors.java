@@ -56,7 +56,7 @@ public final class OutcomeErrors {
                         outcome.id(),
                         "is already committed at timestamp " + outcome.timestamp()
                                 + " with other statements or parameter values, or by another user")
-                .withHint("Use a new request id for a new transaction.");
+                .withHint("A request has taken effect under this id. If this was its resubmission, do not send it again under a new id. Give an unrelated request its own id.");
     }
 
     /** {@code reason} completes a sentence that starts with "but". */

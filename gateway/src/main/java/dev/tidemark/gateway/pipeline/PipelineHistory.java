@@ -3,7 +3,9 @@ package dev.tidemark.gateway.pipeline;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Which statements of the current pipeline are committed. Drivers report a whole batch as failed, so a later error says it. */
@@ -11,8 +13,17 @@ final class PipelineHistory {
     /** Beyond this many, the oldest adjacent transactions are described together. */
     private static final int MAX_ENTRY_COUNT = 100;
 
+    /** Besides the retryable states, those after which the manual tells a client to send its request again. */
+    private static final Set<SqlState> RESEND_STATES = EnumSet.of(
+            SqlState.DISK_FULL,
+            SqlState.OUT_OF_MEMORY,
+            SqlState.LOCK_NOT_AVAILABLE,
+            SqlState.ADMIN_SHUTDOWN,
+            SqlState.REQUEST_FENCED);
+
     private final List<Entry> entries = new ArrayList<>();
     private int statementCount;
+    private boolean hasCommitWithoutId;
 
     /** The number of the first statement whose transaction has not ended. */
     private int firstOpenNumber = 1;
@@ -43,7 +54,8 @@ final class PipelineHistory {
     }
 
     /** Records the commit of the open statements up to {@code lastNumber}. */
-    void addCommit(int lastNumber, long timestamp) {
+    void addCommit(int lastNumber, long timestamp, boolean hasRequestId) {
+        hasCommitWithoutId |= !hasRequestId;
         entries.add(new Entry(Math.min(firstOpenNumber, lastNumber), lastNumber, timestamp, timestamp));
         endTransaction(lastNumber);
         if (entries.size() > MAX_ENTRY_COUNT) {
@@ -56,7 +68,10 @@ final class PipelineHistory {
         firstOpenNumber = lastNumber + 1;
     }
 
-    /** Returns {@code error}, with the fate of the earlier statements in its message if any of them is committed. */
+    /**
+     * Returns {@code error}, with the fate of the earlier statements in its message if any of them is committed. It becomes TM004 if
+     * its SQLSTATE would make the client repeat a commit that no request id protects.
+     */
     SqlError annotateError(SqlError error) {
         if (entries.isEmpty()) {
             return error;
@@ -64,13 +79,23 @@ final class PipelineHistory {
         String committed = entries.stream().map(Entry::describe).collect(Collectors.joining(", "));
         String rest =
                 error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? "outcome unknown" : "rolled back or skipped";
-        return error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
+        SqlError annotated = error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
                 .formatted(error.message(), committed, rest, firstOpenNumber));
+        if (!hasCommitWithoutId || !(error.state().isRetryable() || RESEND_STATES.contains(error.state()))) {
+            return annotated;
+        }
+        SqlError incomplete = SqlError.of(
+                        SqlState.REST_OF_PIPELINE_FENCED,
+                        "SQLSTATE " + error.state().getCode() + ": " + annotated.message())
+                .withHint("Send the pipeline again from statement %d. Do not repeat the earlier statements."
+                        .formatted(firstOpenNumber));
+        return error.detail() == null ? incomplete : incomplete.withDetail(error.detail());
     }
 
     void clear() {
         entries.clear();
         statementCount = 0;
+        hasCommitWithoutId = false;
         firstOpenNumber = 1;
     }
 

@@ -305,7 +305,7 @@ final class StatementRunner {
     void recordCommit(int lastNumber, long timestamp) {
         // A commit with DDL does not report its catch-up.
         resources.sequences().settleValues(true);
-        history.addCommit(lastNumber, timestamp);
+        history.addCommit(lastNumber, timestamp, resources.settings().peekRequestId() != null);
         resources.settings().recordCommit(timestamp);
         resources.metrics().recordTransaction();
     }

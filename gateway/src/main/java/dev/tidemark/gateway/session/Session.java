@@ -110,7 +110,9 @@ final class Session implements AutoCloseable {
             serveMessages();
         } catch (ConnectionClosedException e) {
             SqlError reason = e.getFatalError();
-            if (reason != null && reason.state().isRetryable() && machine.hasCommittedInPipeline()) {
+            if (reason != null
+                    && (reason.state().isRetryable() || reason.state() == SqlState.ADMIN_SHUTDOWN)
+                    && machine.hasCommittedInPipeline()) {
                 throw new ConnectionClosedException(CommittedResults.createError(reason));
             }
             throw e;
@@ -260,7 +262,7 @@ final class Session implements AutoCloseable {
         SqlError error =
                 access.hideUnreadableKey(UniqueViolations.addTableName(handled, definitions), userName, definitions);
         // A pool would keep a fenced session, and fail the writes of all its clients.
-        if (activity.isTerminatedWith(error.state()) || machine.isSessionFenced()) {
+        if (activity.isTerminatedWith(error.state()) || activity.isTerminatedWith(failure.state()) || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);
         }
         // The error may describe a catalog without the session's user.

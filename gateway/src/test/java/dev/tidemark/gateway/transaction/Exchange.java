@@ -68,6 +68,11 @@ final class Exchange {
         }
     }
 
+    /** Returns whether TM004 stands for a 40001 that would make the client repeat a commit of the pipeline. */
+    boolean isConflictAfterCommit() {
+        return "TM004".equals(errorState) && errorMessage.startsWith("SQLSTATE 40001") && !notices.isEmpty();
+    }
+
     private void addDiagnostic(char type, ByteBuf body) {
         Map<Character, String> fields = new HashMap<>();
         for (byte code = body.readByte(); code != 0; code = body.readByte()) {

@@ -303,14 +303,15 @@ final class SessionModel {
                                 && (command.isWrite()
                                         ? mayRefuseWrites
                                         : command.kind() == Kind.SYNC && requestHistory.isEmpty()));
-            case "40001" -> mayConflict || isReplayed;
+            case "40001" -> (mayConflict || isReplayed) && (requestId != null || exchange.notices.isEmpty());
             case "42P07" -> refusal == null && command.kind() == Kind.DDL;
             default ->
                 refusal != null && !isUnplannable
                         ? error.equals(refusal)
                         : error.equals(refusal)
                                 || ModelTransaction.REPLAYED_ERRORS.contains(error)
-                                || (requestId != null && OUTCOME_ERRORS.contains(error));
+                                || (requestId != null && OUTCOME_ERRORS.contains(error))
+                                || (mayConflict && exchange.isConflictAfterCommit());
         };
         assertThat(isAllowed).as("%s may fail with %s", command, error).isTrue();
         if (!isAtomic && status == 'I' && command.kind() == Kind.READ_DEPENDENT_WRITE && !failed.hasAttemptedWrite()) {

@@ -427,6 +427,7 @@ final class HistorySession implements AutoCloseable {
                     operation.getRolledBackStatements(committedCount),
                     timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
         } else if (reply.hasErrorClass(ErrorClass.PERMANENT)
+                && !(sqlState.equals(Resubmissions.PIPELINE_FENCED) && !request.hasId() && committedCount > 0)
                 && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))
                 && !(sqlState.equals("55P03")
                         && request.lockAttempt != null
