@@ -1,6 +1,6 @@
 """Applies an UPDATE exactly once, even if its acknowledgment is lost. Usage: python safe_retry.py URL.
 
-This is the form for a direct connection. With a connection pool or PgBouncer, set the id inside BEGIN, as SafeRetry.java does.
+This form needs a direct connection, which it declares with tidemark.pooled. With a connection pool or a pooler, set the id inside BEGIN, as SafeRetry.java does.
 """
 
 import sys
@@ -21,7 +21,7 @@ def deposit_amount(url, request_id, amount):
     """Every attempt carries the same request_id, so at most one of them commits. Returns the row count."""
     for attempt in range(1, MAX_ATTEMPTS + 1):
         try:
-            with psycopg.connect(url, autocommit=True) as connection:
+            with psycopg.connect(url, autocommit=True, options="-c tidemark.pooled=off") as connection:
                 # A later write on this connection would need its own id, or RESET tidemark.request_id before it.
                 with connection.pipeline():
                     connection.execute("SELECT set_config('tidemark.request_id', %s, true)", [request_id])

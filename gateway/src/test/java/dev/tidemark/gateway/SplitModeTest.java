@@ -153,7 +153,13 @@ class SplitModeTest extends GatewayFixture {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SERIALIZATION_FAILURE", "INSUFFICIENT_RESOURCES", "DISK_FULL", "LOCK_NOT_AVAILABLE", "CANNOT_CONNECT_NOW"})
+            strings = {
+                "SERIALIZATION_FAILURE",
+                "INSUFFICIENT_RESOURCES",
+                "DISK_FULL",
+                "LOCK_NOT_AVAILABLE",
+                "CANNOT_CONNECT_NOW"
+            })
     void neverAsksToRepeatCommitWithoutRequestId(SqlState failure) {
         assertThat(failSecondUpdate(failure)).isEqualTo("E(TM004) Z(I)");
         assertThat(client.getLastMessage())
@@ -168,7 +174,9 @@ class SplitModeTest extends GatewayFixture {
 
     @Test
     void neverAsksToRepeatCommittedBlock() {
-        client.addStatements("BEGIN", formatInsert(1), "COMMIT", "BEGIN").addMessage('H').readUntil('C');
+        client.addStatements("BEGIN", formatInsert(1), "COMMIT", "BEGIN")
+                .addMessage('H')
+                .readUntil('C');
         client.readUntil('C');
         client.readUntil('C');
         coordinator.commitFailure = SqlState.SERIALIZATION_FAILURE;

@@ -2,6 +2,7 @@ package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -58,6 +59,12 @@ public final class WireClient implements AutoCloseable {
 
     /** Starts a session of the user {@code tidemark}. {@code parameters} alternate between names and values. */
     public static WireClient connect(int port, String... parameters) {
+        return connectUndeclared(
+                port, ObjectArrays.concat(new String[] {"tidemark.pooled", "off"}, parameters, String.class));
+    }
+
+    /** As {@link #connect}, but without declaring the connection direct. */
+    public static WireClient connectUndeclared(int port, String... parameters) {
         WireClient client = openSocket(port).addStartup(parameters);
         assertThat(client.readUntilReady()).isEqualTo("R K Z(I)");
         return client;

@@ -7,11 +7,14 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.gateway.coordinator.SystemWrites;
+import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.view.PeriodicTask;
@@ -98,6 +101,9 @@ public final class ClusterUpgrade implements AutoCloseable {
         if (targetVersion <= catalog.clusterVersion()) {
             return false;
         }
+        if (catalog.isUpgraded()) {
+            checkPoolingDeclared(catalog, targetVersion);
+        }
         boolean ranRelease2 = false;
         List<Statement> writes = List.of();
         if (!catalog.hasReached(ClusterVersion.V0_5)) {
@@ -109,6 +115,19 @@ public final class ClusterUpgrade implements AutoCloseable {
         }
         commitCatalog(CatalogUpgrade.upgradeCatalog(catalog, ranRelease2, targetVersion, systemCatalog), writes);
         return true;
+    }
+
+    /** {@link ClusterVersion#V0_6} refuses request ids outside BEGIN in undeclared sessions, which must not surprise running applications. */
+    static void checkPoolingDeclared(Catalog catalog, int targetVersion) {
+        if (!catalog.hasReached(ClusterVersion.V0_6)
+                && targetVersion >= ClusterVersion.V0_6.getNumber()
+                && !catalog.settings().containsKey(Setting.POOLED.getKey())) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("the cluster stays at version %d until it declares tidemark.pooled: run ALTER SYSTEM SET tidemark.pooled = off"
+                                    + " if no pooler other than PgBouncer is in use, or = on to refuse every request id outside BEGIN")
+                            .formatted(catalog.clusterVersion()));
+        }
     }
 
     /** Repairs what invalid commits of releases up to 0.3.0 could damage. A log of 0.4.0 records that as done. */

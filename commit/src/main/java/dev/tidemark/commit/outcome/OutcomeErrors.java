@@ -56,7 +56,8 @@ public final class OutcomeErrors {
                         outcome.id(),
                         "is already committed at timestamp " + outcome.timestamp()
                                 + " with other statements or parameter values, or by another user")
-                .withHint("A request has taken effect under this id. If this was its resubmission, do not send it again under a new id. Give an unrelated request its own id.");
+                .withHint(
+                        "A request has taken effect under this id. If this was its resubmission, do not send it again under a new id. Give an unrelated request its own id.");
     }
 
     /** {@code reason} completes a sentence that starts with "but". */

@@ -79,8 +79,9 @@ final class PipelineHistory {
         String committed = entries.stream().map(Entry::describe).collect(Collectors.joining(", "));
         String rest =
                 error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? "outcome unknown" : "rolled back or skipped";
-        SqlError annotated = error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
-                .formatted(error.message(), committed, rest, firstOpenNumber));
+        SqlError annotated =
+                error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
+                        .formatted(error.message(), committed, rest, firstOpenNumber));
         if (!hasCommitWithoutId || !(error.state().isRetryable() || RESEND_STATES.contains(error.state()))) {
             return annotated;
         }

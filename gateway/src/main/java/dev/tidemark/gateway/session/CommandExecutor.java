@@ -29,7 +29,8 @@ final class CommandExecutor {
             SessionResources resources,
             StatementStore store,
             StatementPreparer preparer,
-            ResultWriter results, TransactionClock clock) {
+            ResultWriter results,
+            TransactionClock clock) {
         this.machine = machine;
         this.resources = resources;
         this.settings = resources.settings();

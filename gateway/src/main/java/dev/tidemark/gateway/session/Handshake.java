@@ -92,7 +92,12 @@ final class Handshake {
             defaults.put(Setting.POOLED.getKey(), "on");
         }
         defaults.put(Setting.SESSION_ID.getKey(), activity.getSessionId());
-        SessionSettings settings = new SessionSettings(defaults, isPooled);
+        SessionSettings settings = new SessionSettings(
+                defaults,
+                isPooled,
+                defaults.containsKey(Setting.POOLED.getKey())
+                        ? () -> false
+                        : new UndeclaredSession(services, activity)::lacksDeclaration);
         if (settings.getValues().getValue(Setting.REPLICATION).equals("on")) {
             SlotClient.checkPrivilege(user);
         }

@@ -262,7 +262,9 @@ final class Session implements AutoCloseable {
         SqlError error =
                 access.hideUnreadableKey(UniqueViolations.addTableName(handled, definitions), userName, definitions);
         // A pool would keep a fenced session, and fail the writes of all its clients.
-        if (activity.isTerminatedWith(error.state()) || activity.isTerminatedWith(failure.state()) || machine.isSessionFenced()) {
+        if (activity.isTerminatedWith(error.state())
+                || activity.isTerminatedWith(failure.state())
+                || machine.isSessionFenced()) {
             throw new ConnectionClosedException(error);
         }
         // The error may describe a catalog without the session's user.

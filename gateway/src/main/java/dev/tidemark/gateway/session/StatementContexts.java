@@ -16,7 +16,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Creates the context of a statement. That of one which takes or reads sequence values involves {@link SessionSequences}. */
-record StatementContexts(SessionResources resources, TransactionMachine machine, AccessControl access, TransactionClock clock) {
+record StatementContexts(
+        SessionResources resources, TransactionMachine machine, AccessControl access, TransactionClock clock) {
     StatementContext createContext(Portal portal, long nowMicros, long seed) {
         Set<Integer> counterIds = Set.of();
         boolean readsValues = false;
@@ -36,7 +37,8 @@ record StatementContexts(SessionResources resources, TransactionMachine machine,
         Map<String, String> settings =
                 portal.getStatement().addLiteralZone(resources.settings().captureValues());
         if (!readsValues && counterIds.isEmpty() && sessionOutputs == null) {
-            return new StatementContext(portal.getParameters(), nowMicros, seed, settings, clock.computeAgeMicros(nowMicros));
+            return new StatementContext(
+                    portal.getParameters(), nowMicros, seed, settings, clock.computeAgeMicros(nowMicros));
         }
         SessionSequences sequences = resources.sequences();
         long startMicros = sequences.assignStart(nowMicros);
@@ -55,6 +57,7 @@ record StatementContexts(SessionResources resources, TransactionMachine machine,
                     Intrinsics.SEQUENCE_VALUES_SETTING,
                     sequences.formatValues(startMicros, counterIds, access::mayReadSequence));
         }
-        return new StatementContext(portal.getParameters(), startMicros, seed, settings, clock.computeAgeMicros(startMicros));
+        return new StatementContext(
+                portal.getParameters(), startMicros, seed, settings, clock.computeAgeMicros(startMicros));
     }
 }

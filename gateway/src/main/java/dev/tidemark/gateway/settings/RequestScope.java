@@ -4,6 +4,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only BEGIN and COMMIT delimit a request reliably, because drivers send Sync where they choose. So an id that applies
  * outside a block <em>opens a request</em>, which only the client can end. Until it does, a write without an id may be the rest
- * of that request, and is refused. Behind a pooler the rest may reach another session, so opening a request ends the session.
+ * of that request, and is refused. Behind a pooler the rest may reach another session, so opening a request ends a session that is not declared direct.
  * Likewise, a block that has lost its id, or whose assignment did not run, refuses writes without one until the client ends the block.
  */
 public final class RequestScope {
@@ -33,12 +34,21 @@ public final class RequestScope {
                             + " be shared by a pooler")
             .withHint("Send BEGIN, SET LOCAL tidemark.request_id, the writes and COMMIT. For UPDATE and DELETE, add"
                     + " SET LOCAL tidemark.pipeline_mode = 'atomic'.");
+    private static final SqlError REQUEST_WITHOUT_DECLARATION = SqlError.of(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "tidemark.request_id cannot apply outside a transaction block, because this connection is not"
+                            + " declared direct with tidemark.pooled = off")
+            .withHint(
+                    REQUEST_BEHIND_POOLER.hint()
+                            + " If no pooler shares the connection, you can instead run ALTER SYSTEM"
+                            + " or ALTER USER ... SET tidemark.pooled = off, or connect with options='-c tidemark.pooled=off'.");
     private static final SqlError UNUSED_LOCAL_ID = SqlError.of(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION,
                     "a local tidemark.request_id ends with its pipeline, and no statement follows it there")
             .withHint("Set it after BEGIN, or send it in the same pipeline as the writes.");
 
     private final boolean isPooled;
+    private final BooleanSupplier lacksDeclaration;
     private @Nullable RequestId id;
     private long assignmentNumber;
 
@@ -71,7 +81,8 @@ public final class RequestScope {
     /** The scope at a savepoint. */
     record Snapshot(@Nullable RequestId id, boolean isRequestOpen) {}
 
-    RequestScope(boolean isPooled) {
+    RequestScope(boolean isPooled, BooleanSupplier lacksDeclaration) {
+        this.lacksDeclaration = lacksDeclaration;
         this.isPooled = isPooled;
     }
 
@@ -117,7 +128,7 @@ public final class RequestScope {
 
     /** Makes every write need an id until the client ends the request. Call it also for an assignment that failed outside a block. */
     public void openRequest() {
-        checkNotPooled();
+        checkDirect();
         isRequestOpen = true;
     }
 
@@ -128,7 +139,7 @@ public final class RequestScope {
      */
     public void loseBlockId(boolean isInBlock) {
         if (!isInBlock) {
-            checkNotPooled();
+            checkDirect();
         }
         isBlockIdLost = true;
     }
@@ -153,9 +164,12 @@ public final class RequestScope {
         isSessionIdLost = false;
     }
 
-    private void checkNotPooled() {
+    private void checkDirect() {
         if (isPooled) {
             throw new ConnectionClosedException(REQUEST_BEHIND_POOLER);
+        }
+        if (lacksDeclaration.getAsBoolean()) {
+            throw new ConnectionClosedException(REQUEST_WITHOUT_DECLARATION);
         }
     }
 

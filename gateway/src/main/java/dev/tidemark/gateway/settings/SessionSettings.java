@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,10 @@ public final class SessionSettings {
     /**
      * @param defaultValues canonical values by lower-case name, which RESET restores
      * @param isPooled whether a pooler shares the session among its clients
+     * @param lacksDeclaration returns whether a request id outside BEGIN is refused because nothing declares the session direct
      */
-    public SessionSettings(Map<String, String> defaultValues, boolean isPooled) {
-        this.requestScope = new RequestScope(isPooled);
+    public SessionSettings(Map<String, String> defaultValues, boolean isPooled, BooleanSupplier lacksDeclaration) {
+        this.requestScope = new RequestScope(isPooled, lacksDeclaration);
         this.defaults = SettingValues.of(defaultValues);
         this.committed = defaults;
         this.session = defaults;

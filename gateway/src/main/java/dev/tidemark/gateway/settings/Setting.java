@@ -18,8 +18,8 @@ public enum Setting {
     PIPELINE_MODE("tidemark.pipeline_mode", "split", SettingParsers.createChoice("split", "atomic")),
     /** Its value lives in a {@link RequestId}, because it changes with every write of some clients. */
     REQUEST_ID("tidemark.request_id", "", UnaryOperator.identity()),
-    /** Declares that a pooler shares the session. Only its value at the login counts. */
-    POOLED("tidemark.pooled", "off", SettingParsers::parseBoolean),
+    /** Declares whether a pooler shares the session. A value that the session has at its login is final. */
+    POOLED("tidemark.pooled", "undeclared", SettingParsers::parseBoolean),
     REPORT_COMMITS("tidemark.report_commits", "off", SettingParsers::parseBoolean),
     READ_REPLICA("tidemark.read_replica", "-1", SettingParsers.createIntegerRange(-1, Byte.MAX_VALUE)),
     /** Unless it is 0, the planner's estimates are random. Tests use it to check that no result depends on the plan. */

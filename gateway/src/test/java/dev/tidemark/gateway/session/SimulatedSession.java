@@ -91,7 +91,13 @@ public final class SimulatedSession {
                         memory.getContext(),
                         activity::cancelIfAbandoned);
                 Session session = new Session(
-                        services, reader, writer, memory, work, activity, new SessionSettings(userDefaults, false))) {
+                        services,
+                        reader,
+                        writer,
+                        memory,
+                        work,
+                        activity,
+                        new SessionSettings(userDefaults, false, () -> false))) {
             work.getMemory().run(session::run);
         } catch (ConnectionClosedException _) {
             // The client has disconnected, or a look-up has fenced the session after that.

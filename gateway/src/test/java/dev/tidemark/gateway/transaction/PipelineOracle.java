@@ -216,7 +216,8 @@ final class PipelineOracle {
                 case "55000" -> isLookedUp(transaction.id) && !requestCommits.containsKey(transaction.id);
                 case "TM001" -> isCommittedBefore(transaction.id, transaction.endTimestamp);
                 case "TM002" -> mayDifferFromCommit(transaction);
-                case "TM004" -> transaction.id == null || requestCommits.containsKey(transaction.id.replaceAll("/\\d+$", ""));
+                case "TM004" ->
+                    transaction.id == null || requestCommits.containsKey(transaction.id.replaceAll("/\\d+$", ""));
                 default -> true;
             };
             assertThat(isJustified)

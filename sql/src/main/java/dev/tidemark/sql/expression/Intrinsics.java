@@ -36,7 +36,8 @@ public final class Intrinsics {
     /** The value of {@code now()}, which is the start of the transaction. */
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The value of {@code statement_timestamp()}. Plans get it from {@link #selectStatementStart}. */
-    public static final Expression STATEMENT_START = new Expression.Call(STATEMENT_TIME, List.of(), SqlType.TIMESTAMPTZ);
+    public static final Expression STATEMENT_START =
+            new Expression.Call(STATEMENT_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The name of the session's time zone. */
     public static final Expression TIME_ZONE = createSetting(TIME_ZONE_SETTING);
 
@@ -105,7 +106,10 @@ public final class Intrinsics {
 
     /** Returns whether {@code node} has another value in each execution of its statement. */
     public static boolean readsTimeOrSeed(Expression node) {
-        return node.equals(NOW) || node.equals(STATEMENT_START) || node.equals(STATEMENT_SEED) || node.equals(Entropy.UNSEEDED);
+        return node.equals(NOW)
+                || node.equals(STATEMENT_START)
+                || node.equals(STATEMENT_SEED)
+                || node.equals(Entropy.UNSEEDED);
     }
 
     static @Nullable String getSettingName(Expression node) {

@@ -42,7 +42,7 @@ abstract class AtomicModeFixture {
     final void startCluster() throws IOException, GeneralSecurityException, SQLException {
         cluster = TestCluster.start(1);
         administrator = cluster.connect();
-        url = formatUrl(cluster.getSqlPort(1));
+        url = formatUrl(cluster.getSqlPort(1)) + TestCluster.DIRECT_OPTION;
         executeAll(
                 administrator,
                 "CREATE USER " + USER_NAME + " READ WRITE",

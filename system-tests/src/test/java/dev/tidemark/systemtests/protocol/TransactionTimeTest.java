@@ -14,8 +14,10 @@ class TransactionTimeTest extends ProtocolFixture {
     @BeforeAll
     void createTimeTable() {
         try (var session = connect(1)) {
-            assertThat(session.runQuery("CREATE TABLE times (n serial, at timestamptz, default_at timestamptz DEFAULT now(),"
-                            + " statement_at timestamptz DEFAULT clock_timestamp(), token uuid DEFAULT uuidv7())"))
+            assertThat(
+                            session.runQuery(
+                                    "CREATE TABLE times (n serial, at timestamptz, default_at timestamptz DEFAULT now(),"
+                                            + " statement_at timestamptz DEFAULT clock_timestamp(), token uuid DEFAULT uuidv7())"))
                     .isEqualTo("C(CREATE TABLE) Z(I)");
         }
     }
@@ -72,10 +74,11 @@ class TransactionTimeTest extends ProtocolFixture {
 
     @Test
     void sweepDeletesExactlyTheRowsThatItHasCopied() {
-        client.runQuery("CREATE TABLE holds AS SELECT now() + n * interval '1 ms' AS expires_at FROM generate_series(-10, 20000) n;"
-                + " CREATE TABLE archived_holds (expires_at timestamptz);"
-                + " CREATE VIEW expired_holds AS SELECT * FROM holds WHERE expires_at < now();"
-                + " SET tidemark.pipeline_mode = atomic");
+        client.runQuery(
+                "CREATE TABLE holds AS SELECT now() + n * interval '1 ms' AS expires_at FROM generate_series(-10, 20000) n;"
+                        + " CREATE TABLE archived_holds (expires_at timestamptz);"
+                        + " CREATE VIEW expired_holds AS SELECT * FROM holds WHERE expires_at < now();"
+                        + " SET tidemark.pipeline_mode = atomic");
         client.runQuery("BEGIN; INSERT INTO archived_holds SELECT * FROM expired_holds; " + SLEEP);
         assertThat(client.runQuery("DELETE FROM holds WHERE expires_at < now(); COMMIT"))
                 .endsWith("C(COMMIT) Z(I)");

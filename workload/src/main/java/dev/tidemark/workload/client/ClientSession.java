@@ -109,6 +109,8 @@ public final class ClientSession implements AutoCloseable {
         }
         properties.putAll(url.credentials());
         properties.setProperty("ApplicationName", "tidemark-workload");
+        // Writes set their request ids outside BEGIN. PostgreSQL takes this for an application's setting.
+        properties.setProperty("options", "-c tidemark.pooled=off");
         properties.setProperty("prepareThreshold", "2");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketFactory", socketFactory.getName());

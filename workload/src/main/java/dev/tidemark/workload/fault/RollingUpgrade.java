@@ -1,9 +1,13 @@
 package dev.tidemark.workload.fault;
 
+import dev.tidemark.workload.client.ClusterUrl;
+import dev.tidemark.workload.client.Database;
+import dev.tidemark.workload.client.RetryingClient;
 import dev.tidemark.workload.cluster.ReportedNode;
 import dev.tidemark.workload.cluster.TidemarkCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +44,7 @@ final class RollingUpgrade {
     void takeStep(ReportedNode node) throws IOException {
         if (!isComplete && !upgradedIds.add(node.id())) {
             if (hasGoneBack) {
+                declareDirectConnections();
                 System.err.print(cluster.runClusterCommand(nextLauncher, "raise-version"));
                 cluster.setLauncher(nextLauncher);
                 isComplete = true;
@@ -49,6 +54,14 @@ final class RollingUpgrade {
             upgradedIds.remove(node.id());
         }
         cluster.runClusterCommand("stop", "--node", node.id());
+    }
+
+    private void declareDirectConnections() throws IOException {
+        try (RetryingClient client = new Database(ClusterUrl.parse(cluster.readUrl())).openBulkClient()) {
+            client.executeAll(List.of("ALTER SYSTEM SET tidemark.pooled = off"));
+        } catch (SQLException e) {
+            throw new IOException("cannot declare tidemark.pooled before raise-version", e);
+        }
     }
 
     /** Starts the node {@code nodeId} if it is down and has the next release. */

@@ -45,7 +45,8 @@ final class FlushClient implements AutoCloseable {
         socket.connect(address, socket.getSoTimeout());
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        byte[] parameters = ("user\0" + user + "\0database\0tidemark\0\0").getBytes(StandardCharsets.UTF_8);
+        byte[] parameters =
+                ("user\0" + user + "\0database\0tidemark\0tidemark.pooled\0off\0\0").getBytes(StandardCharsets.UTF_8);
         output.writeInt(2 * Integer.BYTES + parameters.length);
         output.writeInt(PROTOCOL_VERSION);
         output.write(parameters);
