@@ -62,4 +62,14 @@ on a direct connection, so only the recognition of the pooler could separate the
 | Refuse the writes without an id of all sessions of that user or address | It fails unrelated programs, and would need a call between gateways for each write |
 | Refuse ids outside BEGIN until a connection declares itself direct | It is complete, but breaks every program that follows the manual of 0.4.0 |
 
-The operator knows what the server cannot, so the setting `tidemark.pooled` applies PgBouncer's rules to a user or to the cluster. Without it, the case stays open.
+The operator knows what the server cannot, so the setting `tidemark.pooled` applies PgBouncer's rules to a user or to the cluster.
+
+## A declaration is required
+
+An independent tester, a model, then repeated a write behind a transaction pooler of its own. Release 0.6.0 takes the last option of the table: an id outside BEGIN ends every session that is not declared direct.
+An undeclared session otherwise stays what it was, including its look-up by session id. A named block whose BEGIN was skipped counts as an id outside BEGIN, because its rest would commit by itself.
+
+- **Upgrade.** The refusal starts with cluster version 6, and `raise-version` refuses until the cluster has a declaration. The automatic raise of a new cluster, or of one from 0.4.0 or earlier, does not wait for one.
+- **Sessions that are open meanwhile.** If only the value at the login counted, the raise would end every pooled connection that preceded `ALTER SYSTEM`. So `UndeclaredSession` reads the declaration at each use, and refreshes the catalog before it refuses.
+- **Cost.** Programs that set ids outside BEGIN need the declaration.
+- **Tests.** `UndeclaredSessionTest` and `ClusterUpgradeTest`. The other tests declare their connections direct.
