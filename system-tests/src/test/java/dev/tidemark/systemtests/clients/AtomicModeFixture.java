@@ -42,10 +42,11 @@ abstract class AtomicModeFixture {
     final void startCluster() throws IOException, GeneralSecurityException, SQLException {
         cluster = TestCluster.start(1);
         administrator = cluster.connect();
-        url = formatUrl(cluster.getSqlPort(1)) + TestCluster.DIRECT_OPTION;
+        url = formatUrl(cluster.getSqlPort(1));
         executeAll(
                 administrator,
                 "CREATE USER " + USER_NAME + " READ WRITE",
+                "ALTER USER " + USER_NAME + " SET tidemark.pooled = off",
                 "ALTER USER " + USER_NAME + " SET tidemark.pipeline_mode = 'atomic'");
     }
 
