@@ -1,6 +1,6 @@
 package dev.tidemark.commit.change;
 
-import dev.tidemark.commit.format.StatementChange;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
@@ -8,10 +8,10 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.logical.Relations;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -153,19 +153,29 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
     }
 
-    /** See {@link LiveTransaction#stageStatementChanges}. */
-    void stageStatementChanges(@Nullable Catalog newCatalog) {
+    /**
+     * Stages what the change feed needs besides the net changes, unless the sequencer derives it. All statements have succeeded.
+     *
+     * @param newCatalog the catalog that commits with them, if any
+     * @param planner plans the statement at an index again
+     * @return the versions of the written tables for the change of the catalog
+     */
+    List<PublishedTable> stageStatementChanges(@Nullable Catalog newCatalog, IntFunction<ExecutablePlan> planner) {
+        if (statementChanges.mayCascadeInsertions()) {
+            startStaging();
+        }
+        if (!staged && newCatalog == null) {
+            return List.of();
+        }
         List<LiveStatement> transaction = hasSecondTransaction ? secondTransaction : statements;
-        List<StatementChange> changes =
-                newCatalog == null ? List.of() : statementChanges.listChangesAfterRewrites(transaction, newCatalog);
-        if (!changes.isEmpty()) {
+        StagedStatementChanges.Result result = statementChanges.deriveChanges(transaction, newCatalog, planner);
+        if (result.needsStage()) {
             startStaging();
         }
         if (staged) {
-            statementChanges.replaceChanges(
-                    Relations.concat(statementChanges.listTransientChanges(transaction, newCatalog), changes),
-                    update -> stageUpdate(transaction.getLast(), update));
+            statementChanges.replaceChanges(result.changes(), update -> stageUpdate(transaction.getLast(), update));
         }
+        return result.writtenTables();
     }
 
     /** Returns whether the stage can consist of a range that {@code statement} deletes. Only queries may precede it. */

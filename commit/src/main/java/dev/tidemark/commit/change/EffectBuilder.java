@@ -4,9 +4,15 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.plan.StatementPlan;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +27,12 @@ public final class EffectBuilder {
     private final Consumer<TableUpdate> updates;
     private long rowCount;
     private boolean insertsKeys;
+
+    /** The operations on the target table, with a bit for each ordinal. */
+    private int targetOperations;
+
+    /** The same for cascades and writes in WITH, by table id. */
+    private Int2IntMap sideOperations = Int2IntMaps.EMPTY_MAP;
 
     /**
      * Starts without rows.
@@ -54,6 +66,7 @@ public final class EffectBuilder {
             resultRows.accept(resultRow, diff);
         }
         if (targetTable != null) {
+            targetOperations |= computeOperationBit(output);
             WriteExpansion.expandRow(targetTable, output, diff, updates);
         }
     }
@@ -64,7 +77,26 @@ public final class EffectBuilder {
         if (diff > 0) {
             checkRowSize(output);
         }
+        sideOperations = sideOperations.isEmpty() ? new Int2IntArrayMap() : sideOperations;
+        sideOperations.put(table.id(), sideOperations.get(table.id()) | computeOperationBit(output));
         WriteExpansion.expandRow(table, output, diff, updates);
+    }
+
+    private static int computeOperationBit(Row output) {
+        Object oldRow = output.get(StatementPlan.Write.OLD_ROW);
+        Object newRow = output.get(StatementPlan.Write.NEW_ROW);
+        return oldRow == null && newRow == null
+                ? 0
+                : 1 << Operation.classifyChange(oldRow, newRow).ordinal();
+    }
+
+    /** Returns what the outputs so far do to rows of the table {@code tableId}, including the retracted ones. */
+    Set<Operation> listOperations(int tableId) {
+        int bits = sideOperations.get(tableId)
+                | (targetTable != null && targetTable.id() == tableId ? targetOperations : 0);
+        Set<Operation> operations = EnumSet.allOf(Operation.class);
+        operations.removeIf(operation -> (bits & 1 << operation.ordinal()) == 0);
+        return operations;
     }
 
     /** ADD COLUMN can take a stored row past the limit. A write may keep such a row, but not enlarge it. */
@@ -83,6 +115,8 @@ public final class EffectBuilder {
 
     /** Adds the row count and the result rows of {@code changes}, whose updates are already staged. */
     void addStagedChanges(EncodedChanges changes) {
+        // Workers only continue a statement that has had outputs, unless it deletes a range.
+        targetOperations = targetOperations != 0 ? targetOperations : 1 << Operation.DELETE.ordinal();
         rowCount += changes.rowCount();
         insertsKeys |= !changes.newKeyBounds().isEmpty();
         changes.returningRows().forEach(row -> resultRows.accept(row, 1));

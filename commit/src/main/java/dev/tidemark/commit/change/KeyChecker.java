@@ -1,11 +1,15 @@
 package dev.tidemark.commit.change;
 
 import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +73,35 @@ final class KeyChecker {
             }
         }
         return null;
+    }
+
+    /** As {@link #findFirstCollision} for the {@code changes} of {@code statement}, and for the rows that it inserts and its cascades delete. */
+    @Nullable
+    SqlError findStatementCollision(
+            LiveStatement statement, List<TableChanges> changes, Overlay overlay, boolean defersProbe) {
+        SqlError error = findFirstCollision(changes, overlay, defersProbe);
+        if (error != null
+                || !(statement.getReferenceRules() instanceof ReferenceRules rules)
+                || rules.getInsertedCascadeTables().isEmpty()) {
+            return error;
+        }
+        List<TableUpdate> updates = new ArrayList<>();
+        for (TableDefinition table : rules.getInsertedCascadeTables()) {
+            for (Row row : statement.listCascadedInsertions(table.id())) {
+                WriteExpansion.expandRow(table, Row.of(null, row, null), 1, updates::add);
+            }
+        }
+        if (updates.isEmpty()) {
+            return null;
+        }
+        updates.addAll(statement.getUpdates());
+        List<TableChanges> withInsertions;
+        try {
+            withInsertions = ChangeResolver.resolveChanges(updates, true, catalog.get());
+        } catch (SqlException e) {
+            return e.getError();
+        }
+        return findFirstCollision(withInsertions, overlay, false);
     }
 
     /** Notes the keys of {@code changes} in {@code keysByTable}, so that those of several statements are read in one round. */

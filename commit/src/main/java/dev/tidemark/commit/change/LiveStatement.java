@@ -15,12 +15,14 @@ import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -290,6 +292,21 @@ public final class LiveStatement implements AutoCloseable {
     /** Returns whether other nodes may lack definitions that the plan depends on. */
     boolean hasUncommittedSchema() {
         return schema != null;
+    }
+
+    @Nullable
+    UncommittedSchema findUncommittedSchema() {
+        return schema;
+    }
+
+    /** See {@link EffectBuilder#listOperations}. */
+    Set<Publication.Operation> listOperations(int tableId) {
+        return effect.listOperations(tableId);
+    }
+
+    /** Returns the rows that the statement inserts into the table {@code tableId} and its own cascade deletes. */
+    List<Row> listCascadedInsertions(int tableId) {
+        return references == null ? List.of() : references.listCascadedInsertions(tableId);
     }
 
     public @Nullable TableDefinition getTargetTable() {

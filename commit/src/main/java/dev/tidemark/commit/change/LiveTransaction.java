@@ -1,5 +1,6 @@
 package dev.tidemark.commit.change;
 
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.DataSource;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -267,7 +269,7 @@ public final class LiveTransaction implements AutoCloseable {
                 && router.isStaged()
                 && succeededCount == statements.size()
                 && !streamedQueries.isCatchingUp()
-                && !references.readsOwnChanges()
+                && references.mayCatchUpPartially()
                 && (router.consolidateUpdates() || partialCatchUp == null)) {
             startPartialCatchUp();
         }
@@ -359,9 +361,9 @@ public final class LiveTransaction implements AutoCloseable {
         router.startStaging();
     }
 
-    /** Stages what the change feed needs besides the net changes. All statements have succeeded, and commit with {@code newCatalog}, if any. */
-    public void stageStatementChanges(@Nullable Catalog newCatalog) {
-        router.stageStatementChanges(newCatalog);
+    /** See {@link ChangeRouter#stageStatementChanges}. */
+    public List<PublishedTable> stageStatementChanges(@Nullable Catalog next, IntFunction<ExecutablePlan> planner) {
+        return router.stageStatementChanges(next, planner);
     }
 
     /** Removes all but the first {@code statementCount} statements. */
@@ -470,11 +472,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Workers see only committed rows, so they can evaluate only the first write. */
     private boolean mayRunOnWorkers(LiveStatement statement) {
-        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
-        return plan.getWriteStrategy() instanceof WriteStrategy.RowLocal
-                && !plan.callsSleep()
-                && !statement.hasUncommittedSchema()
-                && !plan.isPointAccess()
+        return RowLocalSource.supportsStatement(statement)
                 && !mustStaySmall
                 && statements.subList(0, succeededCount).stream().allMatch(LiveStatement::isQuery);
     }
@@ -499,7 +497,7 @@ public final class LiveTransaction implements AutoCloseable {
         if (error == null && earlier.isReadable(statement)) {
             boolean defersProbe = defersProbe(succeededCount);
             hasDeferredProbes |= defersProbe && statement.insertsKeys();
-            error = keys.findFirstCollision(newChanges, earlier, defersProbe);
+            error = keys.findStatementCollision(statement, newChanges, earlier, defersProbe);
         }
         if (error == null && statement.readsOverlay()) {
             error = references.checkStatement(succeededCount, statement.getSource(), timestamp);

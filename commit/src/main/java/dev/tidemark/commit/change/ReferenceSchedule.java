@@ -53,6 +53,14 @@ final class ReferenceSchedule {
         return hasDeferrableKeys && endIndexes.size() < statements.size();
     }
 
+    /** Returns false if a check needs the changes of keys that a catch-up has not changed. */
+    boolean mayCatchUpPartially() {
+        return !readsOwnChanges()
+                && statements.stream()
+                        .noneMatch(statement -> statement.getReferenceRules() instanceof ReferenceRules rules
+                                && !rules.getInsertedCascadeTables().isEmpty());
+    }
+
     void setTransactionEnds(List<Integer> indexes) {
         endIndexes.addAll(indexes);
     }

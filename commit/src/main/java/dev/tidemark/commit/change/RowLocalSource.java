@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
  */
 record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRouter router, TransactionHost host)
         implements DataSource {
+    /** Returns whether workers have all that the plan of {@code statement} needs, and it may read many rows. */
+    static boolean supportsStatement(LiveStatement statement) {
+        ExecutablePlan plan = Objects.requireNonNull(statement.getPlan());
+        return plan.getWriteStrategy() instanceof WriteStrategy.RowLocal
+                && !plan.callsSleep()
+                && !statement.hasUncommittedSchema()
+                && !plan.isPointAccess();
+    }
+
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
         List<StageableScan> scans = new ArrayList<>(1);

@@ -1,18 +1,27 @@
 package dev.tidemark.commit.change;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.tidemark.commit.change.TransactionChanges.Write;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.StatementChange;
+import dev.tidemark.commit.reference.ReferenceRules;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.logical.Relations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link StatementChange}s of a transaction in its stage, which only sums the updates of its statements. The sequencer
- * derives those of a small transaction by itself. Not thread-safe.
+ * derives those of a small transaction by itself, unless that has DDL or a row that one statement inserts and deletes. Not thread-safe.
  */
 final class StagedStatementChanges {
     private static final int KEY_BYTES = 64;
@@ -49,6 +60,9 @@ final class StagedStatementChanges {
     private final Map<LiveStatement, List<TableUpdate>> retainedUpdates = new IdentityHashMap<>(0);
 
     private List<StatementChange> stagedChanges = List.of();
+
+    /** {@code needsStage} is whether the sequencer would not derive the same {@code changes}. */
+    record Result(List<StatementChange> changes, List<PublishedTable> writtenTables, boolean needsStage) {}
 
     /** {@code catalog} supplies the shared catalog of {@code statements}. */
     StagedStatementChanges(List<LiveStatement> statements, Supplier<Catalog> catalog, MemoryContext memory) {
@@ -78,76 +92,122 @@ final class StagedStatementChanges {
         }
     }
 
-    /** Returns whether the last statement may write a published table that an earlier one has rewritten. */
+    /** Returns whether the feed may need all changes of the last statement. */
     boolean needsLastUpdates() {
-        return hasPublications()
-                && statements.size() > 1
-                && statements.getLast().hasUncommittedSchema()
-                && statements.getLast().listWrittenTables().stream()
-                        .anyMatch(table -> !(catalog.get().tables().get(table.id()) instanceof TableDefinition stored
-                                && catalog.get().getPublications().includesTable(stored)));
+        if (mayCascadeInsertions()) {
+            return true;
+        }
+        if (statements.size() < 2 || !hasPublications()) {
+            return false;
+        }
+        LiveStatement last = statements.getLast();
+        return last.listWrittenTables().stream()
+                .anyMatch(table -> table.kind() == TableKind.BASE
+                        && (last.hasUncommittedSchema() || mayNeedOrderedChanges(table)));
+    }
+
+    /** See {@link StatementChanges#selectTables}. */
+    private boolean mayNeedOrderedChanges(TableDefinition table) {
+        Publications publications = catalog.get().getPublications();
+        if (!publications.omitsOperations(table)
+                && (table.uniqueConstraints().isEmpty() || !publications.includesTable(table))) {
+            return false;
+        }
+        List<LiveStatement> writes = listWrites(statements, table.id());
+        return writes.size() > 1 && Iterables.any(writes, LiveStatement::readsOverlay);
+    }
+
+    /** Returns whether a statement may insert a published row that its own cascade deletes. No change set has such a row. */
+    boolean mayCascadeInsertions() {
+        for (LiveStatement statement : statements) {
+            if (statement.getReferenceRules() instanceof ReferenceRules rules && !statement.isDiscarded()) {
+                for (TableDefinition table : rules.getInsertedCascadeTables()) {
+                    if (mayBePublished(statement, table)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     /**
-     * Returns the changes that {@code transaction} makes to published tables after it has rewritten them.
+     * Returns what the feed needs of {@code transaction}, which commits with {@code newCatalog}, if any.
      *
-     * @param newCatalog the catalog that it commits
-     * @throws SqlException 0A000 if consumers could not be sent its writes of such a table
+     * @throws SqlException 0A000 if consumers could not be sent its writes
      */
-    List<StatementChange> listChangesAfterRewrites(List<LiveStatement> transaction, Catalog newCatalog) {
-        List<StatementChange> result = new ArrayList<>();
-        Set<Integer> copiedIds = new HashSet<>();
-        Map<Integer, TableDefinition> rewritten = hasPublications() ? findRewrittenTables(newCatalog) : Map.of();
-        for (LiveStatement statement : rewritten.isEmpty() ? List.<LiveStatement>of() : transaction) {
-            for (TableDefinition table : listCommittedTables(statement)) {
-                TableDefinition original =
-                        rewritten.get(newCatalog.getPublications().getFirstId(table.id()));
-                // The first write of a replacement is the copy.
-                if (original == null || (table.id() != original.id() && copiedIds.add(table.id()))) {
-                    continue;
-                }
-                if (table.id() == original.id() && hasSameColumnTypes(table, original)) {
-                    continue;
-                }
-                List<RowChange> changes = pairUpdates(statement, update -> update.tableId() == table.id());
-                if (statement.isOnlyStaged()
-                        || !(changes.isEmpty() || newCatalog.tables().containsKey(table.id()))) {
-                    throw createUnsupportedWriteError(original);
-                }
-                changes.forEach(change -> result.add(
-                        new StatementChange(FeedPhase.AFTER_REWRITE, table.id(), change.oldRow(), change.newRow())));
-            }
+    Result deriveChanges(
+            List<LiveStatement> transaction, @Nullable Catalog newCatalog, IntFunction<ExecutablePlan> planner) {
+        Catalog shared = catalog.get();
+        Catalog next = Objects.requireNonNullElse(newCatalog, shared);
+        if (!hasPublications() && next.publications() == null) {
+            return new Result(List.of(), List.of(), false);
         }
-        return result;
+        List<LiveStatement> committed = transaction.stream()
+                .filter(statement -> !statement.isDiscarded())
+                .toList();
+        Map<LiveStatement, Integer> indexes = new IdentityHashMap<>();
+        statements.forEach(statement -> indexes.put(statement, indexes.size()));
+        StatementTables tables = new StatementTables(
+                shared, next, statement -> planner.apply(Objects.requireNonNull(indexes.get(statement))));
+        if (shared.hasReached(ClusterVersion.V0_6)) {
+            TransactionChanges changes = new TransactionChanges(
+                    collectWrites(committed, tables::describeTable), tables::describeCommittedTable);
+            return new Result(
+                    changes.getChanges(),
+                    newCatalog == null ? List.of() : changes.listTables(),
+                    !changes.getChanges().isEmpty());
+        }
+        if (!hasPublications()) {
+            return new Result(List.of(), List.of(), false);
+        }
+        RewriteChanges rewrites = new RewriteChanges(shared, next);
+        List<StatementChange> afterRewrites =
+                rewrites.listChanges(committed, (statement, tableId) -> pairUpdates(statement, tableId, _ -> true));
+        List<TableChanges> repeatedChanges =
+                collectWrites(committed, (_, tableId) -> tables.describeCommittedTable(tableId)).stream()
+                        .map(write -> new TableChanges(write.tableId(), false, write.repeatedChanges()))
+                        .toList();
+        return new Result(
+                Relations.concat(TransientRows.listChanges(repeatedChanges, rewrites::describeNetTable), afterRewrites),
+                List.of(),
+                !afterRewrites.isEmpty());
     }
 
-    /** Returns the changes of the rows of published tables that {@code transaction} inserts and deletes. See {@link TransientRows}. */
-    List<StatementChange> listTransientChanges(List<LiveStatement> transaction, @Nullable Catalog newCatalog) {
-        if (!hasPublications()) {
-            return List.of();
+    /** Returns the writes of {@code transaction} in order. A row that a statement inserts and deletes follows it as two further ones. */
+    private List<Write> collectWrites(
+            List<LiveStatement> transaction, BiFunction<LiveStatement, Integer, @Nullable PublishedTable> describer) {
+        Map<Integer, Set<Bytes>> repeatedKeysByTableId = new HashMap<>();
+        List<Write> writes = new ArrayList<>();
+        for (LiveStatement statement : transaction) {
+            for (TableDefinition table : listDistinctTables(statement)) {
+                int tableId = table.id();
+                Set<Operation> operations = statement.listOperations(tableId);
+                if (operations.isEmpty()) {
+                    continue;
+                }
+                PublishedTable published = describer.apply(statement, tableId);
+                Set<Bytes> repeatedKeys = published == null
+                        ? Set.of()
+                        : repeatedKeysByTableId.computeIfAbsent(tableId, _ -> findRepeatedKeys(transaction, table));
+                writes.add(new Write(
+                        tableId,
+                        published,
+                        operations,
+                        repeatedKeys.isEmpty() ? List.of() : pairUpdates(statement, tableId, repeatedKeys::contains),
+                        statement.isOnlyStaged() ? null : () -> pairUpdates(statement, tableId, _ -> true)));
+                List<Row> rows = statement.listCascadedInsertions(tableId);
+                if (!rows.isEmpty()) {
+                    List<RowChange> insertions =
+                            Lists.transform(rows, row -> new RowChange(table.encodePrimaryKey(row), null, row));
+                    List<RowChange> deletions =
+                            Lists.transform(rows, row -> new RowChange(table.encodePrimaryKey(row), row, null));
+                    writes.add(new Write(tableId, published, Set.of(Operation.INSERT), insertions, () -> insertions));
+                    writes.add(new Write(tableId, published, Set.of(Operation.DELETE), deletions, () -> deletions));
+                }
+            }
         }
-        Map<Integer, TableDefinition> tables = findTablesReadAfterWrite(transaction);
-        if (newCatalog != null) {
-            Set<Integer> firstIds = findRewrittenTables(newCatalog).keySet();
-            tables.keySet()
-                    .removeIf(id -> newCatalog.tables().containsKey(id)
-                            && firstIds.contains(newCatalog.getPublications().getFirstId(id)));
-        }
-        List<LiveStatement> writes = transaction.stream()
-                .filter(statement ->
-                        Iterables.any(listCommittedTables(statement), table -> tables.containsKey(table.id())))
-                .toList();
-        Map<Integer, Set<Bytes>> repeatedKeys = new HashMap<>();
-        tables.keySet().forEach(tableId -> repeatedKeys.put(tableId, findSupersededKeys(writes, tableId)));
-        repeatedKeys.values().removeIf(Set::isEmpty);
-        List<TableChanges> changes = new ArrayList<>();
-        for (LiveStatement write : writes) {
-            repeatedKeys.forEach((tableId, keys) -> changes.add(new TableChanges(
-                    tableId,
-                    false,
-                    pairUpdates(write, update -> update.tableId() == tableId && keys.contains(update.key())))));
-        }
-        return TransientRows.listChanges(changes, tables::get);
+        return writes;
     }
 
     /** Passes the updates to {@code stage} that leave it with exactly {@code changes}. */
@@ -171,13 +231,23 @@ final class StagedStatementChanges {
         }
     }
 
+    /** Returns whether there has ever been one, or an open transaction has created one. */
     private boolean hasPublications() {
-        return !catalog.get().getPublications().byName().isEmpty();
+        return catalog.get().tables().containsKey(SystemTables.STATEMENT_CHANGES.id());
+    }
+
+    private boolean mayBePublished(LiveStatement statement, TableDefinition table) {
+        return statement.hasUncommittedSchema()
+                ? hasPublications()
+                : catalog.get().getPublications().includesTable(table);
     }
 
     private @Nullable Set<Bytes> collectWatchedKeys(LiveStatement released, int tableId) {
         int index = statements.indexOf(released);
-        if (!findTablesReadAfterWrite(statements.subList(0, index + 1)).containsKey(tableId)) {
+        if (!released.readsOverlay()
+                || released.listWrittenTables().stream()
+                        .noneMatch(table -> table.id() == tableId && mayBePublished(released, table))
+                || listWrites(statements.subList(0, index), tableId).isEmpty()) {
             return null;
         }
         Set<Bytes> keys = new HashSet<>();
@@ -192,63 +262,36 @@ final class StagedStatementChanges {
         memory.addBytes(keys.add(update.key()) ? KEY_BYTES : 0);
     }
 
-    /** Returns the published tables that a statement may read and write after another has written them. */
-    private Map<Integer, TableDefinition> findTablesReadAfterWrite(List<LiveStatement> transaction) {
-        Publications publications = catalog.get().getPublications();
-        Set<Integer> writtenIds = new HashSet<>();
-        Map<Integer, TableDefinition> tables = new HashMap<>();
-        for (LiveStatement statement : transaction) {
-            for (TableDefinition table : listCommittedTables(statement)) {
-                if (!writtenIds.add(table.id()) && statement.readsOverlay() && publications.includesTable(table)) {
-                    tables.putIfAbsent(table.id(), table);
-                }
-            }
+    /** Returns the keys of {@code table} that several statements of {@code transaction} write, or that one inserts and deletes. */
+    private Set<Bytes> findRepeatedKeys(List<LiveStatement> transaction, TableDefinition table) {
+        List<LiveStatement> writes = listWrites(transaction, table.id());
+        Set<Bytes> repeatedKeys = new HashSet<>();
+        writes.forEach(write ->
+                write.listCascadedInsertions(table.id()).forEach(row -> repeatedKeys.add(table.encodePrimaryKey(row))));
+        if (writes.size() < 2 || !Iterables.any(writes, LiveStatement::readsOverlay)) {
+            return repeatedKeys;
         }
-        return tables;
-    }
-
-    /** Returns at least the keys of the table {@code tableId} for which one of {@code writes} retracts the row of an earlier one. */
-    private Set<Bytes> findSupersededKeys(List<LiveStatement> writes, int tableId) {
-        Set<Bytes> writtenKeys = new HashSet<>();
-        Set<Bytes> supersededKeys = new HashSet<>();
+        Map<Bytes, LiveStatement> firstWritesByKey = new HashMap<>();
         for (LiveStatement write : writes) {
             streamUpdates(write)
-                    .filter(update ->
-                            update.tableId() == tableId && update.diff() < 0 && writtenKeys.contains(update.key()))
-                    .forEach(update -> supersededKeys.add(update.key()));
-            if (write != writes.getLast()) {
-                streamUpdates(write)
-                        .filter(update -> update.tableId() == tableId && update.diff() > 0)
-                        .forEach(update -> writtenKeys.add(update.key()));
-            }
+                    .filter(update -> update.tableId() == table.id())
+                    .forEach(update -> {
+                        LiveStatement first = write == writes.getLast()
+                                ? firstWritesByKey.get(update.key())
+                                : firstWritesByKey.putIfAbsent(update.key(), write);
+                        if (first != null && first != write) {
+                            repeatedKeys.add(update.key());
+                        }
+                    });
         }
-        return supersededKeys;
+        return repeatedKeys;
     }
 
-    /** Returns the published tables that {@code newCatalog} replaces, by their {@linkplain Publications#getFirstId first id}. */
-    private Map<Integer, TableDefinition> findRewrittenTables(Catalog newCatalog) {
-        Publications publications = newCatalog.getPublications();
-        Set<Integer> firstIds = new HashSet<>();
-        publications.firstIdsByTableId().forEach((tableId, firstId) -> {
-            if (!catalog.get().getPublications().firstIdsByTableId().containsKey(tableId)) {
-                firstIds.add(firstId);
-            }
-        });
-        Map<Integer, TableDefinition> tables = new HashMap<>();
-        for (TableDefinition table : catalog.get().tables().values()) {
-            if (firstIds.contains(publications.getFirstId(table.id()))
-                    && catalog.get().getPublications().includesTable(table)) {
-                tables.put(publications.getFirstId(table.id()), table);
-            }
-        }
-        return tables;
-    }
-
-    /** Returns the net changes of the selected updates of {@code statement}: first its deletions, then its updates, then its insertions. */
-    private List<RowChange> pairUpdates(LiveStatement statement, Predicate<TableUpdate> isSelected) {
+    /** Returns the net changes that {@code statement} makes to the selected keys: first its deletions, then its updates, then its insertions. */
+    private List<RowChange> pairUpdates(LiveStatement statement, int tableId, Predicate<Bytes> isSelected) {
         Map<TableUpdate, Long> diffs = new LinkedHashMap<>();
         streamUpdates(statement)
-                .filter(isSelected)
+                .filter(update -> update.tableId() == tableId && isSelected.test(update.key()))
                 .forEach(update -> diffs.merge(
                         new TableUpdate(update.tableId(), update.key(), update.row(), 0, false),
                         update.diff(),
@@ -269,27 +312,21 @@ final class StagedStatementChanges {
                 .toList();
     }
 
+    private static Collection<TableDefinition> listDistinctTables(LiveStatement statement) {
+        Map<Integer, TableDefinition> tables = new LinkedHashMap<>();
+        statement.listWrittenTables().forEach(table -> tables.put(table.id(), table));
+        return tables.values();
+    }
+
     private Stream<TableUpdate> streamUpdates(LiveStatement statement) {
         return retainedUpdates.getOrDefault(statement, statement.getUpdates()).stream();
     }
 
-    private static List<TableDefinition> listCommittedTables(LiveStatement statement) {
-        return statement.isDiscarded() ? List.of() : statement.listWrittenTables();
-    }
-
-    /** The writes before a rewrite are sent with the columns that the table had before the transaction. */
-    private static boolean hasSameColumnTypes(TableDefinition table, TableDefinition original) {
-        return table.getColumnTypes().equals(original.getColumnTypes());
-    }
-
-    private static SqlException createUnsupportedWriteError(TableDefinition table) {
-        return SqlException.createUnsupported(
-                        "this combination of a rewrite and a write of the published table \"" + table.name() + "\"")
-                .getError()
-                .withDetail(
-                        "The change feed cannot deliver a write that lies between a change of the table's columns and"
-                                + " a rewrite, or that follows a rewrite and is too large to keep in memory.")
-                .withHint("Commit the ALTER TABLE that rewrites the table in a transaction of its own.")
-                .toException();
+    /** Returns those of {@code statements} that may commit changes of the table {@code tableId}. */
+    private static List<LiveStatement> listWrites(List<LiveStatement> statements, int tableId) {
+        return statements.stream()
+                .filter(statement -> !statement.isDiscarded()
+                        && Iterables.any(statement.listWrittenTables(), table -> table.id() == tableId))
+                .toList();
     }
 }

@@ -3,11 +3,10 @@ package dev.tidemark.commit.change;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.StatementChange;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.sql.catalog.Publications;
-import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -33,14 +32,16 @@ public final class TransientRows {
 
     /** The changes of one stored key so far. */
     private static final class KeyHistory {
-        private final TableDefinition table;
+        private final PublishedTable table;
+        private final Bytes storedKey;
         private final @Nullable Row firstRow;
         private @Nullable Row lastRow;
 
         /** The indexes in {@link #changes} from the insertion of {@link #lastRow} on. It is empty unless the transaction has inserted that row. */
         private final List<Integer> indexes = new ArrayList<>(2);
 
-        KeyHistory(TableDefinition table, @Nullable Row firstRow) {
+        KeyHistory(PublishedTable table, Bytes storedKey, @Nullable Row firstRow) {
+            this.storedKey = storedKey;
             this.table = table;
             this.firstRow = firstRow;
             lastRow = firstRow;
@@ -48,9 +49,13 @@ public final class TransientRows {
 
         /** Returns the key by which consumers know {@code row}. */
         TableKey getVisibleKey(Row row) {
-            List<Integer> columns = Publications.listKeyColumns(table);
             return new TableKey(
-                    table.id(), KeyCodec.encodeColumns(row, columns.isEmpty() ? table.primaryKey() : columns));
+                    table.id(),
+                    table.addedKey().isEmpty()
+                            ? storedKey
+                            : KeyCodec.encodeRow(Row.of(table.addedKey().stream()
+                                    .map(column -> column.getValue(row))
+                                    .toArray())));
         }
     }
 
@@ -64,20 +69,20 @@ public final class TransientRows {
      * @param publishedTables returns the table with an id, or null if its changes are not needed
      */
     public static List<StatementChange> listChanges(
-            List<TableChanges> tables, IntFunction<@Nullable TableDefinition> publishedTables) {
+            List<TableChanges> tables, IntFunction<@Nullable PublishedTable> publishedTables) {
         if (!hasDeletion(tables)) {
             return List.of();
         }
         TransientRows rows = new TransientRows();
         for (TableChanges changes : tables) {
-            if (publishedTables.apply(changes.tableId()) instanceof TableDefinition table) {
+            if (publishedTables.apply(changes.tableId()) instanceof PublishedTable table) {
                 changes.changes().forEach(change -> rows.addChange(table, change));
             }
         }
         return rows.transientIndexes.isEmpty() ? List.of() : rows.listTransientChanges();
     }
 
-    private static boolean hasDeletion(List<TableChanges> tables) {
+    public static boolean hasDeletion(List<TableChanges> tables) {
         for (TableChanges table : tables) {
             for (RowChange change : table.changes()) {
                 if (change.newRow() == null) {
@@ -88,9 +93,9 @@ public final class TransientRows {
         return false;
     }
 
-    private void addChange(TableDefinition table, RowChange change) {
+    private void addChange(PublishedTable table, RowChange change) {
         KeyHistory history = histories.computeIfAbsent(
-                new TableKey(table.id(), change.key()), _ -> new KeyHistory(table, change.oldRow()));
+                new TableKey(table.id(), change.key()), _ -> new KeyHistory(table, change.key(), change.oldRow()));
         if (!Objects.equals(change.oldRow(), history.lastRow)) {
             history.indexes.clear();
         }
@@ -99,7 +104,7 @@ public final class TransientRows {
             return;
         }
         history.indexes.add(changes.size());
-        changes.add(new StatementChange(FeedPhase.TRANSIENT, table.id(), change.oldRow(), change.newRow()));
+        changes.add(new StatementChange(FeedPhase.TRANSIENT, table.id(), 0, change.oldRow(), change.newRow()));
         if (change.newRow() == null) {
             for (int index : history.indexes) {
                 transientIndexes.set(index);
@@ -120,8 +125,8 @@ public final class TransientRows {
                     && history.lastRow instanceof Row lastRow
                     && history.getVisibleKey(firstRow).equals(history.getVisibleKey(lastRow))
                     && transientKeys.contains(history.getVisibleKey(lastRow))) {
-                result.add(new StatementChange(FeedPhase.TRANSIENT, history.table.id(), lastRow, null));
-                reinsertions.add(new StatementChange(FeedPhase.TRANSIENT, history.table.id(), null, lastRow));
+                result.add(new StatementChange(FeedPhase.TRANSIENT, history.table.id(), 0, lastRow, null));
+                reinsertions.add(new StatementChange(FeedPhase.TRANSIENT, history.table.id(), 0, null, lastRow));
             }
         }
         transientIndexes.stream().mapToObj(changes::get).forEach(result::add);

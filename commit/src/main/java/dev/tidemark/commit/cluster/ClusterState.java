@@ -7,6 +7,7 @@ import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.slot.FeedState;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
@@ -204,10 +205,10 @@ public record ClusterState(
 
         void apply(ControlRecord record) {
             switch (record) {
-                case ControlRecord.CatalogChanged(Catalog newCatalog) -> {
+                case ControlRecord.CatalogChanged(Catalog newCatalog, List<PublishedTable> writtenTables) -> {
                     catalog = newCatalog.withClusterVersion(
                             Math.max(catalog.clusterVersion(), newCatalog.clusterVersion()));
-                    feed = feed.applyCatalog(catalog, timestamp);
+                    feed = feed.applyCatalog(catalog, writtenTables, timestamp);
                 }
                 case ControlRecord.SlotChanged(SlotChange change) -> feed = feed.applyChange(change, catalog);
                 case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;

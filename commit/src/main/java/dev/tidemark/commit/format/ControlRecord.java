@@ -1,16 +1,30 @@
 package dev.tidemark.commit.format;
 
 import dev.tidemark.commit.slot.HistoryHolds;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.SlotChange;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A record that every log replica and every worker applies. */
 public sealed interface ControlRecord {
+    /** {@code writtenTables} are the versions under which the change feed delivers the writes of the same transaction. */
     @Tag(0x2DBED49C)
-    record CatalogChanged(Catalog catalog) implements ControlRecord {}
+    record CatalogChanged(
+            Catalog catalog, @Since(ClusterVersion.V0_6) List<PublishedTable> writtenTables) implements ControlRecord {
+        public CatalogChanged {
+            writtenTables = Objects.requireNonNullElse(writtenTables, List.of());
+        }
+
+        public CatalogChanged(Catalog catalog) {
+            this(catalog, List.of());
+        }
+    }
 
     @Tag(0xA3C71442)
     record TopologyChanged(Topology topology) implements ControlRecord {}

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.format;
 
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -10,25 +11,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * One statement's change of a published row, which the net changes of its transaction do not show. It is logged as a row of {@link
  * SystemTables#STATEMENT_CHANGES}. All those of a transaction are in one partition, whose history therefore has them in order.
+ *
+ * @param versionIndex selects among the {@link PublishedTable#statementTables}, and is 0 if there are none
  */
 public record StatementChange(
         FeedPhase phase,
         int tableId,
+        int versionIndex,
         @Nullable Row oldRow,
         @Nullable Row newRow) {
+    /** Returns the change without rows that has a {@code phase} for which {@link FeedPhase#isMarker} holds. */
+    public static StatementChange createMarker(FeedPhase phase, int tableId) {
+        return new StatementChange(phase, tableId, 0, null, null);
+    }
+
     /** Returns the insertion of this change, which has {@code index} among those of its transaction. */
     public RowChange createInsertion(long index) {
         return new RowChange(
                 KeyCodec.encode(index),
                 null,
-                Row.of(index, phase == FeedPhase.AFTER_REWRITE, (long) tableId, encodeRow(oldRow), encodeRow(newRow)));
+                Row.of(
+                        index,
+                        phase == FeedPhase.AFTER_REWRITE || phase == FeedPhase.SKIP_NET_CHANGES,
+                        (long) versionIndex << Integer.SIZE | tableId,
+                        encodeRow(oldRow),
+                        encodeRow(newRow)));
     }
 
     /** Returns the change in a {@code row} of {@link #createInsertion}. */
     public static StatementChange decodeInsertion(Row row) {
+        boolean replacesNetChanges = Objects.equals(row.get(1), true);
+        int tableId = (int) row.getLong(2);
+        if (row.get(3) == null && row.get(4) == null) {
+            return createMarker(replacesNetChanges ? FeedPhase.SKIP_NET_CHANGES : FeedPhase.SPLIT_NET_UPDATES, tableId);
+        }
         return new StatementChange(
-                Objects.equals(row.get(1), true) ? FeedPhase.AFTER_REWRITE : FeedPhase.TRANSIENT,
-                Math.toIntExact(row.getLong(2)),
+                replacesNetChanges ? FeedPhase.AFTER_REWRITE : FeedPhase.TRANSIENT,
+                tableId,
+                (int) (row.getLong(2) >>> Integer.SIZE),
                 decodeRow(row.get(3)),
                 decodeRow(row.get(4)));
     }

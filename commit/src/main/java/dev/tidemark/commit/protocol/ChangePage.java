@@ -7,7 +7,6 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
-import dev.tidemark.sql.catalog.Publication.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,22 +16,18 @@ import org.jspecify.annotations.Nullable;
 public record ChangePage(Map<FeedPhase, Long> counts, Bytes changes) {
     private static final Codec<ChangePage> CODEC = Codec.of(ChangePage.class);
     private static final byte[] NO_ROW = {};
-    private static final FeedPhase[] PHASES = FeedPhase.values();
 
     /** The change of one key in one transaction or statement. The rows are as stored, so they may lack columns that were added later. */
     public record KeyChange(
             long timestamp,
             FeedPhase phase,
             int tableId,
+            int versionIndex,
             @Nullable Row oldRow,
             @Nullable Row newRow) {
         /** Creates a net change. */
         public KeyChange(long timestamp, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
-            this(timestamp, FeedPhase.classifyNetChange(oldRow, newRow), tableId, oldRow, newRow);
-        }
-
-        public Operation getOperation() {
-            return oldRow == null ? Operation.INSERT : newRow == null ? Operation.DELETE : Operation.UPDATE;
+            this(timestamp, FeedPhase.classifyNetChange(oldRow, newRow), tableId, 0, oldRow, newRow);
         }
 
         public long getByteCount() {
@@ -43,17 +38,21 @@ public record ChangePage(Map<FeedPhase, Long> counts, Bytes changes) {
 
     public static void writeChange(ByteWriter writer, KeyChange change) {
         writer.writeFixedLong(change.timestamp());
-        writer.writeByte(change.phase().ordinal());
-        writer.writeUnsigned(change.tableId());
+        writer.writeByte(change.phase().getCode());
+        writer.writeUnsigned((long) change.versionIndex() << Integer.SIZE | change.tableId());
         writer.writeBytes(change.oldRow() == null ? NO_ROW : change.oldRow().getEncoded());
         writer.writeBytes(change.newRow() == null ? NO_ROW : change.newRow().getEncoded());
     }
 
     public static KeyChange readChange(ByteReader reader) {
+        long timestamp = reader.readFixedLong();
+        FeedPhase phase = FeedPhase.decode(reader.readByte());
+        long tableVersion = reader.readUnsigned();
         return new KeyChange(
-                reader.readFixedLong(),
-                PHASES[reader.readByte()],
-                (int) reader.readUnsigned(),
+                timestamp,
+                phase,
+                (int) tableVersion,
+                (int) (tableVersion >>> Integer.SIZE),
                 readRow(reader),
                 readRow(reader));
     }

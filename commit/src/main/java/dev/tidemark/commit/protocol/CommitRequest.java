@@ -7,8 +7,11 @@ import dev.tidemark.commit.change.WorkingSet;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -16,6 +19,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param error the error of the last statement at {@code readTimestamp}, if it fails
  * @param newCatalog the catalog that takes effect with the last transaction
  * @param locks present if a statement has a locking clause
+ * @param writtenTables with {@code newCatalog}, the versions under which the change feed delivers the last transaction
  */
 @Tag(0xD9F4EFB6)
 public record CommitRequest(
@@ -42,11 +47,42 @@ public record CommitRequest(
         @Nullable StageCommit stage,
         @Nullable Catalog newCatalog,
         @Nullable ReservationRequest reservation,
-        @Nullable RowLocks locks)
+        @Nullable RowLocks locks,
+        @Since(ClusterVersion.V0_6) List<PublishedTable> writtenTables)
         implements SequencerRequest {
     /** The shared empty collections here and in the components spare the sequencer a cache miss each. */
     public CommitRequest {
         plans = plans.isEmpty() ? Map.of() : plans;
+        writtenTables = Objects.requireNonNullElse(writtenTables, List.of());
+    }
+
+    public CommitRequest(
+            long readTimestamp,
+            long catalogVersion,
+            long arrivalTimestamp,
+            Reads reads,
+            List<StatementRequest> statements,
+            Map<PlanDigest, Bytes> plans,
+            @Nullable SqlError error,
+            List<TransactionEnd> transactions,
+            @Nullable StageCommit stage,
+            @Nullable Catalog newCatalog,
+            @Nullable ReservationRequest reservation,
+            @Nullable RowLocks locks) {
+        this(
+                readTimestamp,
+                catalogVersion,
+                arrivalTimestamp,
+                reads,
+                statements,
+                plans,
+                error,
+                transactions,
+                stage,
+                newCatalog,
+                reservation,
+                locks,
+                List.of());
     }
 
     /** Returns the carried reads with their rows, in a new list. */

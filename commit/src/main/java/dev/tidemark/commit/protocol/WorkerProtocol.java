@@ -7,13 +7,16 @@ import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +137,7 @@ public final class WorkerProtocol {
      * @param addedKeys by table id, the columns whose update is returned as a deletion and an insertion
      * @param phase the only one to return, or null for all
      * @param maxPageBytes 0 to count the changes without returning them
+     * @param uniqueColumns by table id, the columns whose update has the phase {@link FeedPhase#UNIQUE_UPDATE}
      */
     public record ReadChanges(
             List<Integer> tableIds,
@@ -143,7 +147,12 @@ public final class WorkerProtocol {
             long afterTimestamp,
             long timestamp,
             int maxPageBytes,
-            PartitionCursor cursor) {}
+            PartitionCursor cursor,
+            @Since(ClusterVersion.V0_6) Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns) {
+        public ReadChanges {
+            uniqueColumns = Objects.requireNonNullElse(uniqueColumns, Map.of());
+        }
+    }
 
     /** The answer of a worker. */
     public sealed interface ReadResponse {}

@@ -13,7 +13,9 @@ import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceEnforcer implements AutoCloseable {
     private final List<LinkCheck> checks = new ArrayList<>();
     private final @Nullable Cascades cascades;
+    private final Map<Integer, CascadedInsertions> insertionsByTableId = new HashMap<>(0);
     private final MemoryContext memory;
     private final long maxBytes;
 
@@ -38,6 +41,8 @@ public final class ReferenceEnforcer implements AutoCloseable {
         memory = limits.memory().createChild();
         maxBytes = limits.maxStatementBytes();
         rules.getLinks().forEach(link -> checks.add(new LinkCheck(link, memory)));
+        rules.getInsertedCascadeTables()
+                .forEach(table -> insertionsByTableId.put(table.id(), new CascadedInsertions(memory)));
         cascades = rules.getCascadeTables().isEmpty()
                 ? null
                 : new Cascades(
@@ -46,6 +51,9 @@ public final class ReferenceEnforcer implements AutoCloseable {
                         memory,
                         (table, oldRow, newRow, diff) -> {
                             checks.forEach(check -> check.addChange(table.id(), oldRow, newRow, diff));
+                            if (insertionsByTableId.get(table.id()) instanceof CascadedInsertions insertions) {
+                                insertions.addDerivedChange(oldRow, newRow, diff);
+                            }
                             cascadeSink.addChange(table, oldRow, newRow, diff);
                         });
     }
@@ -57,8 +65,18 @@ public final class ReferenceEnforcer implements AutoCloseable {
         }
         if (cascades != null) {
             cascades.addChange(tableId, oldRow, newRow, diff);
+            if (insertionsByTableId.get(tableId) instanceof CascadedInsertions insertions) {
+                insertions.addOwnChange(oldRow, newRow, diff);
+            }
         }
         checkMemory();
+    }
+
+    /** Returns the rows that the statement inserts into the table {@code tableId} and its cascades delete. */
+    public List<Row> listCascadedInsertions(int tableId) {
+        return insertionsByTableId.get(tableId) instanceof CascadedInsertions insertions
+                ? insertions.listRows()
+                : List.of();
     }
 
     private void checkMemory() {

@@ -28,6 +28,8 @@ public final class ReferenceRules {
     private final List<Link> links = new ArrayList<>();
     private final Map<Integer, TableDefinition> cascadeTables = new TreeMap<>();
 
+    private final List<TableDefinition> insertedCascadeTables;
+
     /** What a write may do to the rows of a table. */
     private record Footprint(TableDefinition table, boolean inserts, boolean deletes, List<Integer> updatedColumns) {
         boolean updates(List<Integer> columns) {
@@ -69,6 +71,14 @@ public final class ReferenceRules {
             }
         }
         links.addAll(found.values());
+        insertedCascadeTables = cascadeTables.values().stream()
+                .filter(table -> writes.stream()
+                                .anyMatch(write ->
+                                        write.inserts() && write.table().id() == table.id())
+                        && footprints.stream()
+                                .anyMatch(write ->
+                                        write.deletes() && write.table().id() == table.id()))
+                .toList();
     }
 
     /** Returns null if no execution of {@code write} has anything to enforce. */
@@ -157,6 +167,11 @@ public final class ReferenceRules {
     /** Returns the tables that cascades may write. */
     public Collection<TableDefinition> getCascadeTables() {
         return cascadeTables.values();
+    }
+
+    /** Returns the tables from which a cascade may delete a row that the same statement inserts. */
+    public List<TableDefinition> getInsertedCascadeTables() {
+        return insertedCascadeTables;
     }
 
     /** Returns the settings that the checks of those tables read. */

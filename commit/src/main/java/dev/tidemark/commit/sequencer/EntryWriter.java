@@ -76,7 +76,7 @@ final class EntryWriter {
     }
 
     void appendControl(ControlRecord record) {
-        if (record instanceof ControlRecord.CatalogChanged(Catalog catalog)) {
+        if (record instanceof ControlRecord.CatalogChanged(Catalog catalog, var _)) {
             invalidateAlteredTables(catalog);
             tail.assignTables(catalog, getLastTimestamp());
         }
@@ -171,7 +171,7 @@ final class EntryWriter {
             commitStage(stage, timestamps.size() > 1 ? timestamps.getFirst() : null, result.corrections());
         }
         if (result.error() == null && request.newCatalog() != null) {
-            appendControl(new ControlRecord.CatalogChanged(request.newCatalog()));
+            appendControl(new ControlRecord.CatalogChanged(request.newCatalog(), request.writtenTables()));
         }
         return timestamps;
     }

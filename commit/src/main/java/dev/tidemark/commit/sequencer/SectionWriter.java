@@ -1,6 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
-import dev.tidemark.commit.change.TransientRows;
+import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.EncodedChange;
@@ -16,12 +16,9 @@ import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.SystemTables;
-import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Lays out the records of one log entry after another by partition. It reuses its buffers. One thread at a time uses it. */
 final class SectionWriter {
@@ -76,9 +73,12 @@ final class SectionWriter {
         }
     }
 
-    /** Adds the changes of the rows that the transaction of the last {@link #addEffects} inserts and deletes. See {@link TransientRows#listChanges}. */
-    void addTransientRows(long timestamp, IntFunction<@Nullable TableDefinition> publishedTables, int partitionCount) {
-        List<StatementChange> changes = TransientRows.listChanges(merger.getRepeatedChanges(), publishedTables);
+    /** Returns the changes of the keys that several statements of the last {@link #addEffects} may have changed, in order. */
+    List<TableChanges> getRepeatedChanges() {
+        return merger.getRepeatedChanges();
+    }
+
+    void addStatementChanges(long timestamp, List<StatementChange> changes, int partitionCount) {
         if (!changes.isEmpty()) {
             Section section =
                     getSection(Topology.getPartitionOfHash(HashCommon.mix(Long.hashCode(timestamp)), partitionCount));

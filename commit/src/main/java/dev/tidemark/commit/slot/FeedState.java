@@ -6,7 +6,6 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SystemTables;
-import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,7 +46,7 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                     start,
                     start.position(),
                     null);
-            return replaceSlot(change.name(), created).applyCatalog(catalog, create.timestamp());
+            return replaceSlot(change.name(), created).applyCatalog(catalog, List.of(), create.timestamp());
         }
         if (slot == null || slot.id() != change.slotId()) {
             return this;
@@ -62,8 +61,8 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
         return replaceSlot(change.name(), changed);
     }
 
-    /** Returns the state after {@code catalog} has taken effect at {@code timestamp}. */
-    public FeedState applyCatalog(Catalog catalog, long timestamp) {
+    /** Returns the state after {@code catalog} has taken effect at {@code timestamp}, in a transaction that has written {@code writtenTables}. */
+    public FeedState applyCatalog(Catalog catalog, List<PublishedTable> writtenTables, long timestamp) {
         if (listValidSlots().findAny().isEmpty()) {
             return this;
         }
@@ -74,18 +73,23 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
                     Map.of());
         }
         Map<Integer, List<TableVersion>> changed = new TreeMap<>(versionsByTableId);
-        for (int tableId : Sets.union(catalog.tables().keySet(), versionsByTableId.keySet())) {
-            PublishedTable table = catalog.tables().get(tableId) instanceof TableDefinition definition
-                    ? PublishedTable.describeTable(definition, catalog.getPublications())
-                    : null;
+        Map<Integer, PublishedTable> writtenById = Maps.uniqueIndex(writtenTables, PublishedTable::id);
+        for (int tableId :
+                Sets.union(Sets.union(catalog.tables().keySet(), versionsByTableId.keySet()), writtenById.keySet())) {
+            PublishedTable table = PublishedTable.describeTable(tableId, catalog);
             List<TableVersion> versions = versionsByTableId.getOrDefault(tableId, List.of());
             PublishedTable previous =
                     versions.isEmpty() ? null : versions.getLast().table();
-            if (!Objects.equals(table, previous)) {
-                // The transaction that removes a table from a publication may have written to it before.
-                PublishedTable transitional = previous != null
-                        ? previous.combineWith(table)
-                        : table != null && replacesPublishedTable(tableId, catalog) ? table.withCopiedRows() : table;
+            PublishedTable written = writtenById.get(tableId);
+            if (!Objects.equals(table, previous) || (written != null && !written.equals(table))) {
+                // Below cluster version 6 no table is listed as written, so any may be.
+                PublishedTable transitional = written != null
+                        ? written
+                        : previous != null
+                                ? previous.combineWith(table)
+                                : table != null && replacesPublishedTable(tableId, catalog)
+                                        ? table.withCopiedRows()
+                                        : table;
                 List<TableVersion> extended = new ArrayList<>(versions);
                 extended.add(new TableVersion(timestamp, transitional));
                 if (!Objects.equals(transitional, table)) {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.StatementChange;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
+import dev.tidemark.sql.catalog.Publication;
+import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -64,7 +68,7 @@ class TransientRowsTest {
                     List.of(new RowChange(KeyCodec.encodeColumns(anyRow, table.primaryKey()), oldRow, newRow))));
         }
 
-        List<StatementChange> transientChanges = TransientRows.listChanges(statements, _ -> table);
+        List<StatementChange> transientChanges = TransientRows.listChanges(statements, _ -> describeTable(table));
 
         List<RowChange> netChanges = Overlay.mergeChanges(statements).stream()
                 .flatMap(changes -> changes.changes().stream())
@@ -84,6 +88,15 @@ class TransientRowsTest {
                             Objects.requireNonNull(change.createInsertion(1).newRow())))
                     .isEqualTo(change);
         }
+    }
+
+    private static @Nullable PublishedTable describeTable(TableDefinition table) {
+        Publication publication = new Publication(0, "all", true, Set.of(), Set.of(Publication.Operation.values()));
+        return PublishedTable.describeTable(
+                TABLE_ID,
+                Catalog.INITIAL
+                        .withDefinitions(TABLE_ID + 2, Map.of(TABLE_ID, table), Map.of())
+                        .withPublications(Publications.NONE.withPublication(publication.name(), publication)));
     }
 
     private static boolean keepsKey(RowChange change) {

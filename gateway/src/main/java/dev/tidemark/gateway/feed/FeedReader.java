@@ -1,11 +1,9 @@
 package dev.tidemark.gateway.feed;
 
-import com.google.common.base.Verify;
 import com.google.common.primitives.Longs;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.FeedState;
-import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.RestartPoint;
 import dev.tidemark.commit.slot.Slot;
 import dev.tidemark.commit.slot.SlotProtocol;
@@ -17,10 +15,7 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.sql.value.FeedPositions;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +24,17 @@ import org.jspecify.annotations.Nullable;
  * within a window. One thread uses it.
  *
  * <p>A transaction's deletions precede its updates, and those its insertions, so that a consumer frees a unique value before it uses it
- * again. Each {@link FeedPhase} is ordered by partition, table and key. Every change of the slot's tables takes a position, whether or not the
+ * again. The updates of unique keys are ordered for that too, and each other {@link FeedPhase} by partition, table and key. Every change of the slot's tables takes a position, whether or not the
  * consumer receives it. Positions therefore follow from the log and any restart point alone.
  */
 public final class FeedReader implements AutoCloseable {
-    /** A larger transaction is counted, because its first message names its last position, and then read once for each phase. */
+    /** A larger transaction is a {@link LargeTransaction}. */
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
     private static final int CHANGE_OBJECT_BYTES = 128;
+
+    /** The keys of an update and its index in their order. */
+    private static final int UNIQUE_UPDATE_BYTES = 384;
 
     private final Coordinator coordinator;
     private final SlotClient slots;
@@ -55,12 +53,7 @@ public final class FeedReader implements AutoCloseable {
     private long windowEnd;
     private PartitionChanges changes = new PartitionChanges(List.of());
     private long reservedBytes;
-    private int bufferIndex;
-
-    /** Present during a transaction that exceeds the buffer: the number of changes of each phase that has yet to start. */
-    private @Nullable SortedMap<FeedPhase, Long> unreadCounts;
-    /** The remaining changes of the phase that has started. */
-    private long unreadCount;
+    private @Nullable TransactionCursor transaction;
 
     FeedReader(
             Coordinator coordinator,
@@ -81,11 +74,6 @@ public final class FeedReader implements AutoCloseable {
     /** Returns the boundary after the last transaction that {@link #readTransaction} has returned, or at the end of the window. */
     public RestartPoint getRestartPoint() {
         return restart;
-    }
-
-    /** Returns the tables of the current window by id. */
-    public Map<Integer, PublishedTable> getTables() {
-        return scope.tables();
     }
 
     /** Starts the next window, which ends by {@code maxTimestamp}. Returns whether it ends with the last commit. */
@@ -110,43 +98,32 @@ public final class FeedReader implements AutoCloseable {
 
     /** Returns the next transaction, or null at the end of the window. The unread changes of the previous one are skipped. */
     public @Nullable FeedTransaction readTransaction() {
-        if (unreadCounts != null) {
+        if (transaction instanceof LargeTransaction) {
             readRestOfWindow();
         }
-        buffered.clear();
-        bufferIndex = 0;
+        closeTransaction();
         if (!(changes.startNextTimestamp() instanceof Long timestamp)) {
             restart = new RestartPoint(windowEnd, restart.position());
             return null;
         }
-        long changeCount = tryBufferChanges() ? buffered.size() : countLargeTransaction(timestamp);
-        FeedTransaction transaction = new FeedTransaction(
-                timestamp, Math.max(restart.position() + 1, FeedPositions.getFirstPosition(timestamp)), changeCount);
-        restart = new RestartPoint(timestamp, transaction.getEndPosition());
-        return transaction;
+        if (tryBufferChanges()) {
+            transaction = new BufferedTransaction(scope, buffered);
+        } else {
+            buffered.clear();
+            replaceChanges(new PartitionChanges(List.of()));
+            transaction = new LargeTransaction(scope, timestamp, memory);
+        }
+        FeedTransaction positions = new FeedTransaction(
+                timestamp,
+                Math.max(restart.position() + 1, FeedPositions.getFirstPosition(timestamp)),
+                transaction.getPositionCount());
+        restart = new RestartPoint(timestamp, positions.getEndPosition());
+        return positions;
     }
 
     /** Returns the next change of the current transaction, or null after its last. */
-    public @Nullable KeyChange readChange() {
-        if (unreadCounts == null) {
-            return bufferIndex < buffered.size() ? buffered.get(bufferIndex++) : null;
-        }
-        KeyChange change = changes.pollChange();
-        Verify.verify(
-                (change == null) == (unreadCount == 0),
-                "replicas disagree on the number of changes at timestamp %s",
-                restart.timestamp());
-        if (change != null) {
-            unreadCount--;
-            return change;
-        }
-        if (!(unreadCounts.pollFirstEntry() instanceof Map.Entry<FeedPhase, Long> next)) {
-            return null;
-        }
-        unreadCount = next.getValue();
-        replaceChanges(scope.readChanges(restart.timestamp() - 1, restart.timestamp(), next.getKey()));
-        changes.startNextTimestamp();
-        return readChange();
+    public @Nullable FeedChange readChange() {
+        return transaction == null ? null : transaction.readChange();
     }
 
     /** Returns the last boundary at or before {@code position} and {@code maxTimestamp}, which must have committed. */
@@ -154,10 +131,10 @@ public final class FeedReader implements AutoCloseable {
         while (restart.timestamp() < maxTimestamp) {
             openWindow(maxTimestamp);
             for (long previous = restart.position();
-                    readTransaction() instanceof FeedTransaction transaction;
+                    readTransaction() instanceof FeedTransaction next;
                     previous = restart.position()) {
-                if (transaction.getEndPosition() > position) {
-                    return new RestartPoint(transaction.timestamp() - 1, previous);
+                if (next.getEndPosition() > position) {
+                    return new RestartPoint(next.timestamp() - 1, previous);
                 }
             }
         }
@@ -179,30 +156,36 @@ public final class FeedReader implements AutoCloseable {
         return report.feed();
     }
 
+    /** Only a transaction that was too large for its gateway's memory has its updates split, so that needs no buffered form. */
     private boolean tryBufferChanges() {
         long byteCount = 0;
+        long uniqueUpdateCount = 0;
         while (byteCount <= MAX_BUFFERED_BYTES && changes.pollChange() instanceof KeyChange change) {
+            if (change.phase() == FeedPhase.SPLIT_NET_UPDATES) {
+                return false;
+            }
             buffered.add(change);
             byteCount += CHANGE_OBJECT_BYTES + change.getByteCount();
+            uniqueUpdateCount += change.phase() == FeedPhase.UNIQUE_UPDATE ? 1 : 0;
         }
-        if (byteCount > reservedBytes) {
-            memory.addBytes(byteCount - reservedBytes);
-            reservedBytes = byteCount;
+        long heapBytes = byteCount + uniqueUpdateCount * UNIQUE_UPDATE_BYTES;
+        if (heapBytes > reservedBytes) {
+            memory.addBytes(heapBytes - reservedBytes);
+            reservedBytes = heapBytes;
         }
-        buffered.sort(Comparator.comparing(KeyChange::phase));
         return byteCount <= MAX_BUFFERED_BYTES;
     }
 
-    private long countLargeTransaction(long timestamp) {
+    private void closeTransaction() {
+        if (transaction != null) {
+            transaction.close();
+        }
+        transaction = null;
         buffered.clear();
-        replaceChanges(new PartitionChanges(List.of()));
-        unreadCounts = scope.countChanges(timestamp);
-        unreadCount = 0;
-        return unreadCounts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private void readRestOfWindow() {
-        unreadCounts = null;
+        closeTransaction();
         replaceChanges(scope.readChanges(restart.timestamp(), windowEnd, null));
     }
 
@@ -213,6 +196,7 @@ public final class FeedReader implements AutoCloseable {
 
     @Override
     public void close() {
+        closeTransaction();
         changes.close();
         memory.close();
     }

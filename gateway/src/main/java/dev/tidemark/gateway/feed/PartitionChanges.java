@@ -6,16 +6,21 @@ import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.commit.slot.UniqueKeys;
+import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.gateway.read.ChangePageCursor;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +35,62 @@ final class PartitionChanges implements AutoCloseable {
     private int cursorIndex;
 
     /** The tables of one window, and where to read them. */
-    record Scope(ClusterSource source, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
+    static final class Scope {
+        private final ClusterSource source;
+        private final int partitionCount;
+        private final SortedMap<Integer, PublishedTable> tables;
+        private final Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys;
+        private final Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns;
+        private final Map<Integer, UniqueKeys> uniqueKeysByTableId = new HashMap<>();
+
+        Scope(ClusterSource source, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
+            this.source = source;
+            this.partitionCount = partitionCount;
+            this.tables = tables;
+            addedKeys = collectColumns(tables, PublishedTable::addedKey);
+            uniqueColumns = collectColumns(tables, PublishedTable::listUniqueColumns);
+        }
+
+        private static Map<Integer, List<PublishedTable.PublishedColumn>> collectColumns(
+                Map<Integer, PublishedTable> tables,
+                Function<PublishedTable, List<PublishedTable.PublishedColumn>> selector) {
+            return Map.copyOf(
+                    Maps.filterValues(Maps.transformValues(tables, selector::apply), columns -> !columns.isEmpty()));
+        }
+
+        SortedMap<Integer, PublishedTable> getTables() {
+            return tables;
+        }
+
+        Scope withTables(SortedMap<Integer, PublishedTable> newTables) {
+            return new Scope(source, partitionCount, newTables);
+        }
+
+        FeedChange resolveChange(KeyChange change, UpdateOrder.Part part) {
+            return new FeedChange(
+                    getTable(change.tableId()).getStatementTable(change.versionIndex()),
+                    change.oldRow(),
+                    change.newRow(),
+                    part);
+        }
+
+        /** Returns the greatest number of unique keys that a table has. */
+        int countMaxUniqueKeys() {
+            return tables.values().stream()
+                    .mapToInt(table -> table.uniqueKeys().size())
+                    .reduce(0, Math::max);
+        }
+
+        UniqueKeys.Transfer computeTransfer(KeyChange update) {
+            return uniqueKeysByTableId
+                    .computeIfAbsent(update.tableId(), tableId -> new UniqueKeys(getTable(tableId)))
+                    .computeTransfer(Objects.requireNonNull(update.oldRow()), Objects.requireNonNull(update.newRow()));
+        }
+
+        private PublishedTable getTable(int tableId) {
+            return Objects.requireNonNull(tables.get(tableId));
+        }
+
         /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code phase}. */
         PartitionChanges readChanges(long afterTimestamp, long timestamp, @Nullable FeedPhase phase) {
             return new PartitionChanges(openCursors(
@@ -62,8 +122,6 @@ final class PartitionChanges implements AutoCloseable {
                                     .map(PublishedTable::id))
                     .toList();
             Set<Integer> publishedIds = Set.copyOf(tables.keySet());
-            Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys = Map.copyOf(
-                    Maps.filterValues(Maps.transformValues(tables, PublishedTable::addedKey), key -> !key.isEmpty()));
             return IntStream.range(0, tables.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
                     .mapToObj(partition -> source.readChangePages(
                             partition,
@@ -75,7 +133,8 @@ final class PartitionChanges implements AutoCloseable {
                                     afterTimestamp,
                                     timestamp,
                                     pageBytes,
-                                    cursor)))
+                                    cursor,
+                                    uniqueColumns)))
                     .toList();
         }
     }

@@ -168,6 +168,9 @@ final class TransactionCatalog {
         List<TableDefinition> tables = edit.effect.newTables();
         Catalog reserved = DraftTables.addDrafts(
                 shared, tables, edit.effect.nextId(), edit.ddl.context().startMicros());
+        if (edit.effect.catalog() instanceof Catalog changed) {
+            reserved = DraftTables.addFeedTable(reserved, changed);
+        }
         CommitReport report;
         try {
             report = coordinator.changeCatalog(reserved, List.of(), internalIds.get(), 0, cancellation);

@@ -1,13 +1,16 @@
 package dev.tidemark.gateway.replication;
 
-import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.PublishedTable.PublishedColumn;
+import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.gateway.feed.FeedChange;
 import dev.tidemark.gateway.feed.FeedTransaction;
 import dev.tidemark.gateway.monitor.SessionActivity;
+import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.value.TypeNames;
@@ -17,8 +20,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the CopyData messages of a stream, in version 1 of the {@code pgoutput} format. Not thread-safe. */
 final class PgOutputEncoder {
@@ -28,6 +34,10 @@ final class PgOutputEncoder {
     private static final long FIRST_TRANSACTION_ID = 3;
 
     private static final long TRANSACTION_ID_COUNT = (1L << Integer.SIZE) - FIRST_TRANSACTION_ID;
+
+    /** Equal values of these types are identical, so the old key of most updates need not be decoded. */
+    private static final Set<TypeKind> EXACT_KINDS =
+            EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID);
 
     private final PgOutputOptions options;
     private final ZoneId zone;
@@ -41,10 +51,17 @@ final class PgOutputEncoder {
     private static final class TableState {
         private final PublishedTable table;
         private final Set<Operation> operations = EnumSet.noneOf(Operation.class);
+        /** The columns of the key whose equal values can be written differently, like 1.5 and 1.50. */
+        private final List<PublishedColumn> inexactKey;
+
         private boolean isDescribed;
 
         TableState(PublishedTable table, Set<String> publicationNames) {
             this.table = table;
+            inexactKey = table.columns().stream()
+                    .filter(column -> column.isKey()
+                            && !EXACT_KINDS.contains(column.type().kind()))
+                    .toList();
             publicationNames.forEach(
                     name -> operations.addAll(table.operationsByPublication().getOrDefault(name, Set.of())));
         }
@@ -67,8 +84,17 @@ final class PgOutputEncoder {
         return messages;
     }
 
-    boolean isPublished(PublishedTable table, KeyChange change) {
-        return getState(table).operations.contains(change.getOperation());
+    /** Returns the message for {@code change}, or null if it is not published. An update is split only for a stream of all operations. */
+    @Nullable
+    Operation selectOperation(FeedChange change) {
+        Set<Operation> operations = getState(change.table()).operations;
+        UpdateOrder.Part part = change.part();
+        if (part == UpdateOrder.Part.WHOLE || !Publication.omitsOperations(operations)) {
+            Operation operation =
+                    Operation.classifyChange(part.selectOldRow(change.oldRow()), part.selectNewRow(change.newRow()));
+            return operations.contains(operation) ? operation : null;
+        }
+        return part == UpdateOrder.Part.INSERTION && operations.contains(Operation.UPDATE) ? Operation.UPDATE : null;
     }
 
     void writeKeepalive(long position, boolean requestsReply) {
@@ -96,17 +122,21 @@ final class PgOutputEncoder {
         endMessage();
     }
 
-    void writeChange(long position, PublishedTable table, KeyChange change) {
+    void writeChange(long position, Operation operation, FeedChange change) {
+        PublishedTable table = change.table();
         TableState state = getState(table);
         if (!state.isDescribed) {
             writeRelation(table);
             state.isDescribed = true;
         }
-        Row oldRow = change.oldRow();
-        Row newRow = change.newRow();
+        Row oldRow = operation == Operation.INSERT ? null : change.oldRow();
+        Row newRow = operation == Operation.DELETE ? null : change.newRow();
         beginMessage(position, oldRow == null ? 'I' : newRow == null ? 'D' : 'U');
         buffer.writeFixedInt(table.id());
-        if (oldRow != null && (newRow == null || table.hasFullIdentity())) {
+        if (oldRow != null
+                && (newRow == null
+                        || table.hasFullIdentity()
+                        || PublishedTable.changesColumns(state.inexactKey, oldRow, newRow))) {
             writeTuple(table.hasFullIdentity() ? 'O' : 'K', table, oldRow);
         }
         if (newRow != null) {
@@ -131,8 +161,7 @@ final class PgOutputEncoder {
     /** As in PostgreSQL, it has no position, because each stream sends it again. */
     private void writeRelation(PublishedTable table) {
         table.columns().stream()
-                .map(PublishedColumn::type)
-                .filter(type -> type.userType() != null)
+                .filter(column -> column.type().userType() != null)
                 .forEach(this::writeType);
         beginMessage(0, 'R');
         buffer.writeFixedInt(table.id());
@@ -149,11 +178,12 @@ final class PgOutputEncoder {
         endMessage();
     }
 
-    private void writeType(SqlType type) {
+    private void writeType(PublishedColumn column) {
+        SqlType type = column.type();
         beginMessage(0, 'Y');
         buffer.writeFixedInt(type.getOid());
         writeName(QualifiedName.PUBLIC_SCHEMA);
-        writeName((type.isArray() ? "_" : "") + type.getCatalogName());
+        writeName((type.isArray() ? "_" : "") + Objects.requireNonNullElse(column.typeName(), type.getCatalogName()));
         endMessage();
     }
 

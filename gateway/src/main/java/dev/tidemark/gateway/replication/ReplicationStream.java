@@ -1,11 +1,10 @@
 package dev.tidemark.gateway.replication;
 
-import dev.tidemark.commit.protocol.ChangePage.KeyChange;
-import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.cluster.Platform;
+import dev.tidemark.gateway.feed.FeedChange;
 import dev.tidemark.gateway.feed.FeedReader;
 import dev.tidemark.gateway.feed.FeedTransaction;
 import dev.tidemark.gateway.feed.SlotLease;
@@ -15,10 +14,10 @@ import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.OutputBuffer;
+import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.value.FeedPositions;
 import dev.tidemark.transport.loop.CarrierLoop;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** One START_REPLICATION: sends transactions as fast as the client reads them, and receives its confirmations. For the session's thread only. */
@@ -131,15 +130,14 @@ final class ReplicationStream {
     private void sendTransaction(FeedTransaction transaction) {
         boolean hasBegun = false;
         long position = transaction.beginPosition();
-        while (!isFinished && feed.readChange() instanceof KeyChange change) {
+        while (!isFinished && feed.readChange() instanceof FeedChange change) {
             position++;
-            PublishedTable table = Objects.requireNonNull(feed.getTables().get(change.tableId()));
-            if (encoder.isPublished(table, change)) {
+            if (encoder.selectOperation(change) instanceof Operation operation) {
                 if (!hasBegun) {
                     encoder.writeBegin(transaction);
                     hasBegun = true;
                 }
-                encoder.writeChange(position, table, change);
+                encoder.writeChange(position, operation, change);
                 sentPosition = Math.max(sentPosition, position);
             }
             exchangeMessagesIfDue();

@@ -12,6 +12,7 @@ import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -211,14 +212,15 @@ final class CommitRound {
         long buildStartNanos = cluster.platform().getNanos();
         while (true) {
             Catalog newCatalog = buildNewCatalog();
-            if (liveTransaction.getError() == null) {
-                liveTransaction.stageStatementChanges(newCatalog);
-            }
+            List<PublishedTable> writtenTables = liveTransaction.getError() == null
+                    ? liveTransaction.stageStatementChanges(newCatalog, evaluator::replanStatement)
+                    : List.of();
             CommitRequest request = RequestBuilder.build(
                     evaluator,
                     state.getArrivalTimestamp(),
                     outcomes.signBoundaries(),
                     newCatalog,
+                    writtenTables,
                     mayFold,
                     reservations.addCatalogTimeout(reservation),
                     head,

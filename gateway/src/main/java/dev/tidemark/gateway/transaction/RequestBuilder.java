@@ -18,6 +18,7 @@ import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.Program;
 import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -38,6 +39,7 @@ final class RequestBuilder {
             long arrivalTimestamp,
             List<Boundary> boundaries,
             @Nullable Catalog newCatalog,
+            List<PublishedTable> writtenTables,
             boolean mayFold,
             CommitRequest.@Nullable ReservationRequest reservation,
             @Nullable QueueHead head,
@@ -87,7 +89,8 @@ final class RequestBuilder {
                 liveTransaction.isStaged() ? evaluator.openStage().createCommit(boundaries.size() > 1) : null,
                 newCatalog,
                 reservation,
-                locks);
+                locks,
+                writtenTables);
     }
 
     /** Returns whether the sequencer can correct the change set from the new updates alone, once it is staged. */

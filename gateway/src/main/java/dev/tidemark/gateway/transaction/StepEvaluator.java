@@ -549,6 +549,11 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         state.setCatalog(catalog);
     }
 
+    /** Returns the plan that the statement at {@code statementIndex} has under the current catalog. */
+    ExecutablePlan replanStatement(int statementIndex) {
+        return steps.getStatement(statementIndex).planner().apply(liveTransaction.getCatalog());
+    }
+
     boolean hasValidPlans(Catalog catalog) {
         return IntStream.range(0, steps.getSize()).allMatch(index -> isStillValid(index, catalog))
                 && dependencies.areValid(catalog);

@@ -86,7 +86,7 @@ final class SimulatedStore {
                 commitStage(committed.getLastPartId(), entry.lastTimestamp());
             } else if (record instanceof ControlRecord.RangeStaged range) {
                 stageRange(range);
-            } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog)) {
+            } else if (record instanceof ControlRecord.CatalogChanged(Catalog newCatalog, var _)) {
                 catalog = newCatalog;
                 catalog.tables().values().forEach(this::padRows);
             }

@@ -61,6 +61,16 @@ public record Publications(
         return false;
     }
 
+    /** Returns whether {@code table} is in a publication of only some operations. */
+    public boolean omitsOperations(TableDefinition table) {
+        for (Publication publication : byName.values()) {
+            if (Publication.omitsOperations(publication.operations()) && publication.includesTable(table)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the columns of the primary key that users know, or an empty list if {@code table} has none. */
     public static List<Integer> listKeyColumns(TableDefinition table) {
         if (!table.columns().get(table.primaryKey().getFirst()).hidden()) {

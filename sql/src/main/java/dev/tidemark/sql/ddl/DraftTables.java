@@ -2,6 +2,7 @@ package dev.tidemark.sql.ddl;
 
 import com.google.common.collect.Maps;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import java.util.List;
@@ -49,6 +50,16 @@ public final class DraftTables {
                             table.primaryKeyName()));
         }
         return shared.withDefinitions(nextId, tables, shared.views()).withNextVersion();
+    }
+
+    /** Returns {@code shared} with the table of the change feed if {@code changed} has it, so that a transaction that creates the first publication can write it. */
+    public static Catalog addFeedTable(Catalog shared, Catalog changed) {
+        if (!changed.tables().containsKey(SystemTables.STATEMENT_CHANGES.id())) {
+            return shared;
+        }
+        Map<Integer, TableDefinition> tables = new TreeMap<>(shared.tables());
+        tables.put(SystemTables.STATEMENT_CHANGES.id(), SystemTables.STATEMENT_CHANGES);
+        return shared.withDefinitions(shared.nextId(), tables, shared.views());
     }
 
     /** Returns whether {@code shared} has a draft that can store the rows of {@code table}. */

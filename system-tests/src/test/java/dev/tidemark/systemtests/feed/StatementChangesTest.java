@@ -4,7 +4,6 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.tidemark.systemtests.fixture.Queries;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changes that a transaction's net changes do not show: those of rows that it inserts and deletes, and those beside a rewrite. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -60,6 +58,9 @@ class StatementChangesTest {
             "INSERT INTO outbox VALUES (1, 'a'); INSERT INTO parts VALUES (1, 'cascaded'); DELETE FROM parts; DELETE FROM outbox",
             "INSERT INTO outbox VALUES (1, 'a'); ALTER TABLE outbox ADD topic text DEFAULT 't'; ALTER TABLE outbox DROP topic;"
                     + " DELETE FROM outbox",
+            "ALTER PUBLICATION events DROP TABLE outbox; INSERT INTO outbox VALUES (7, 'parent')",
+            "WITH part AS (INSERT INTO parts VALUES (7, 'own cascade')) DELETE FROM outbox WHERE id = 7",
+            "ALTER PUBLICATION events ADD TABLE outbox",
             "INSERT INTO unpublished VALUES (0); DELETE FROM unpublished WHERE id = 0");
 
     private static final List<String> REWRITE_SCRIPT = List.of(
@@ -76,6 +77,35 @@ class StatementChangesTest {
             "ALTER TABLE parts ADD PRIMARY KEY (name); ALTER TABLE parts REPLICA IDENTITY DEFAULT",
             "UPDATE parts SET event_id = 3",
             "SAVEPOINT s; ALTER TABLE parts ADD number serial; ROLLBACK TO s; DELETE FROM parts");
+
+    private static final List<String> DDL_SCRIPT = List.of(
+            "INSERT INTO outbox VALUES (1, 'a')",
+            "ALTER PUBLICATION events SET (publish = 'insert'); INSERT INTO outbox VALUES (2, 'b'); DELETE FROM outbox WHERE id = 2;"
+                    + " ALTER PUBLICATION events SET (publish = 'insert, update, delete, truncate'); UPDATE outbox SET payload = 'c'",
+            "ALTER PUBLICATION events DROP TABLE outbox; INSERT INTO outbox VALUES (2, 'unpublished')",
+            "DELETE FROM outbox WHERE id = 2; ALTER PUBLICATION events ADD TABLE outbox; INSERT INTO outbox VALUES (3, 'd'); DELETE FROM outbox WHERE id = 3",
+            "INSERT INTO outbox VALUES (4, 'e'); ALTER TABLE outbox RENAME TO renamed; DELETE FROM renamed WHERE id = 4; ALTER TABLE renamed RENAME TO outbox",
+            "INSERT INTO outbox VALUES (5, 'f'); DELETE FROM outbox WHERE id = 5; ALTER TABLE outbox REPLICA IDENTITY DEFAULT",
+            "CREATE TABLE scratch (id int); ALTER PUBLICATION events ADD TABLE scratch; INSERT INTO scratch VALUES (1); DROP TABLE scratch",
+            "INSERT INTO parts VALUES (1, 'old'); DROP TABLE parts; CREATE TABLE parts (id int); ALTER PUBLICATION events ADD TABLE parts; INSERT INTO parts VALUES (2)",
+            "ALTER TABLE outbox ADD topic text; UPDATE outbox SET topic = 't'; ALTER TABLE outbox ADD number serial",
+            "ALTER TABLE outbox ADD rank serial; DELETE FROM outbox; ALTER TABLE outbox ALTER rank TYPE text USING rank::text, ALTER rank DROP DEFAULT, ALTER rank DROP NOT NULL",
+            "ALTER PUBLICATION events DROP TABLE parts",
+            "ALTER PUBLICATION events ADD TABLE parts; ALTER TABLE parts ADD PRIMARY KEY (id); ALTER TABLE parts ALTER id TYPE numeric",
+            "UPDATE parts SET id = 2.0");
+
+    private static final List<String> OPERATIONS_SCRIPT = List.of(
+            "INSERT INTO outbox VALUES (1, 'a')",
+            "ALTER PUBLICATION events SET (publish = 'insert, delete, truncate')",
+            "DELETE FROM outbox; INSERT INTO outbox VALUES (1, 'b')",
+            "DELETE FROM outbox; INSERT INTO outbox VALUES (1, 'b')",
+            "UPDATE outbox SET payload = 'c'; UPDATE outbox SET payload = 'd'",
+            "ALTER PUBLICATION events SET (publish = 'insert, update')",
+            "UPDATE outbox SET payload = 'archived'; DELETE FROM outbox",
+            "ALTER PUBLICATION events SET (publish = 'update')",
+            "INSERT INTO outbox VALUES (2, 'a'); UPDATE outbox SET payload = 'b'",
+            "DELETE FROM outbox; INSERT INTO outbox VALUES (2, 'c')",
+            "ALTER PUBLICATION events SET (publish = 'insert')");
 
     @AutoClose
     private TestCluster cluster;
@@ -125,22 +155,17 @@ class StatementChangesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ALTER TABLE outbox ADD topic text; UPDATE outbox SET topic = 't'; ALTER TABLE outbox ADD number serial",
-                "ALTER TABLE outbox ADD number serial; DELETE FROM outbox; ALTER TABLE outbox ALTER number TYPE text"
-                        + " USING number::text, ALTER number DROP DEFAULT"
-            })
-    void refusesAWriteThatItCannotSendBesideARewrite(String statements) throws Exception {
-        try (Connection writer = connectWithSetup(getUrl(1))) {
-            executeAll(writer, "INSERT INTO outbox VALUES (1, 'a')", "BEGIN", statements);
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void sendsEachWriteUnderTheDefinitionsOfItsStatementLikePostgres(boolean isStaged, boolean isPipelined)
+            throws Exception {
+        assertSameChanges(DDL_SCRIPT, isStaged, isPipelined);
+    }
 
-            assertThatThrownBy(() -> executeAll(writer, "COMMIT"))
-                    .isInstanceOfSatisfying(
-                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"))
-                    .hasMessageContaining("in a transaction of its own");
-            assertThat(listRows(writer, "TABLE outbox")).containsExactly(List.of("1", "a"));
-        }
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void publicationOfSomeOperationsSelectsThoseOfTheStatementsLikePostgres(boolean isStaged, boolean isPipelined)
+            throws Exception {
+        assertSameChanges(OPERATIONS_SCRIPT, isStaged, isPipelined);
     }
 
     /** The DELETE keeps none of its updates in memory, and the transaction exceeds the stream's buffer. */

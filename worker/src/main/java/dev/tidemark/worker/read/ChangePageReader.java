@@ -1,6 +1,5 @@
 package dev.tidemark.worker.read;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.StatementChange;
@@ -22,6 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the histories of several tables into one {@link ChangePage}, whose order is the same on every replica. Not thread-safe. */
@@ -107,7 +108,9 @@ final class ChangePageReader {
             }
         }
         return new ChangePage(
-                        Maps.toMap(List.of(FeedPhase.values()), phase -> countsByPhase[phase.ordinal()]),
+                        Arrays.stream(FeedPhase.values())
+                                .filter(phase -> countsByPhase[phase.ordinal()] > 0)
+                                .collect(Collectors.toMap(phase -> phase, phase -> countsByPhase[phase.ordinal()])),
                         Bytes.wrap(changes.toByteArray()))
                 .toResponse(
                         heads.stream()
@@ -130,11 +133,11 @@ final class ChangePageReader {
         @Nullable Row[] rows = new Row[2];
         DiffList.forEach(change.readValue(), (row, diff) -> rows[diff < 0 ? 0 : 1] = Row.wrapEncoded(row));
         if (tableId != SystemTables.STATEMENT_CHANGES.id()) {
-            addRowChange(change.getTimestamp(), null, tableId, rows[0], rows[1]);
+            addNetChange(change.getTimestamp(), tableId, rows[0], rows[1]);
         } else if (rows[1] != null) {
             StatementChange logged = StatementChange.decodeInsertion(rows[1]);
             if (request.publishedIds().contains(logged.tableId())) {
-                addRowChange(change.getTimestamp(), logged.phase(), logged.tableId(), logged.oldRow(), logged.newRow());
+                addStatementChange(change.getTimestamp(), logged);
             }
         }
         isExhausted = changes.getLength() > request.maxPageBytes()
@@ -142,29 +145,44 @@ final class ChangePageReader {
         return true;
     }
 
-    /** {@code phase} is null for a net change. */
-    private void addRowChange(
-            long timestamp, @Nullable FeedPhase phase, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
-        if (oldRow != null && newRow != null && changesAddedKey(tableId, oldRow, newRow)) {
-            addRowChange(timestamp, phase, tableId, oldRow, null);
-            addRowChange(timestamp, phase, tableId, null, newRow);
-            return;
-        }
+    private void addNetChange(long timestamp, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
         // Whether a replica stores an update that changes nothing depends on how it has applied the transaction.
-        if (Arrays.equals(oldRow == null ? null : oldRow.getEncoded(), newRow == null ? null : newRow.getEncoded())) {
+        if (Objects.equals(oldRow, newRow)) {
             return;
         }
-        KeyChange change = phase == null
-                ? new KeyChange(timestamp, tableId, oldRow, newRow)
-                : new KeyChange(timestamp, phase, tableId, oldRow, newRow);
+        if (changesColumns(request.addedKeys().get(tableId), oldRow, newRow)) {
+            addChange(new KeyChange(timestamp, tableId, oldRow, null));
+            addChange(new KeyChange(timestamp, tableId, null, newRow));
+        } else if (changesColumns(request.uniqueColumns().get(tableId), oldRow, newRow)) {
+            addChange(new KeyChange(timestamp, FeedPhase.UNIQUE_UPDATE, tableId, 0, oldRow, newRow));
+        } else {
+            addChange(new KeyChange(timestamp, tableId, oldRow, newRow));
+        }
+    }
+
+    private void addStatementChange(long timestamp, StatementChange change) {
+        BiConsumer<@Nullable Row, @Nullable Row> adder = (oldRow, newRow) -> addChange(
+                new KeyChange(timestamp, change.phase(), change.tableId(), change.versionIndex(), oldRow, newRow));
+        if (changesColumns(request.addedKeys().get(change.tableId()), change.oldRow(), change.newRow())) {
+            adder.accept(change.oldRow(), null);
+            adder.accept(null, change.newRow());
+        } else if (change.phase().isMarker() || !Objects.equals(change.oldRow(), change.newRow())) {
+            adder.accept(change.oldRow(), change.newRow());
+        }
+    }
+
+    private void addChange(KeyChange change) {
         countsByPhase[change.phase().ordinal()]++;
         if (request.maxPageBytes() > 0 && (request.phase() == null || request.phase() == change.phase())) {
             ChangePage.writeChange(changes, change);
         }
     }
 
-    private boolean changesAddedKey(int tableId, Row oldRow, Row newRow) {
-        return request.addedKeys().get(tableId) instanceof List<PublishedTable.PublishedColumn> key
-                && key.stream().anyMatch(column -> !Objects.equals(column.getValue(oldRow), column.getValue(newRow)));
+    private static boolean changesColumns(
+            @Nullable List<PublishedTable.PublishedColumn> columns, @Nullable Row oldRow, @Nullable Row newRow) {
+        return columns != null
+                && oldRow != null
+                && newRow != null
+                && PublishedTable.changesColumns(columns, oldRow, newRow);
     }
 }

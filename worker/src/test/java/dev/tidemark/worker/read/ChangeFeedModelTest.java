@@ -157,7 +157,8 @@ class ChangeFeedModelTest {
             appendEntry();
         }
         addedKeys.put(
-                tableId, List.of(new PublishedTable.PublishedColumn(TestSchema.AMOUNT, "", SqlType.INT8, null, true)));
+                tableId,
+                List.of(new PublishedTable.PublishedColumn(TestSchema.AMOUNT, "", SqlType.INT8, null, true, null)));
 
         assertThat(readChanges(List.of(tableId), start, log.getLastTimestamp(), 1))
                 .extracting(KeyChange::phase)
@@ -239,7 +240,15 @@ class ChangeFeedModelTest {
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.ReadChanges(
-                    tableIds, Set.of(), addedKeys, null, afterTimestamp, timestamp, pageBytes, cursors.getFirst());
+                    tableIds,
+                    Set.of(),
+                    addedKeys,
+                    null,
+                    afterTimestamp,
+                    timestamp,
+                    pageBytes,
+                    cursors.getFirst(),
+                    Map.of());
             WorkerProtocol.Rows response = new ChangePageReader(request, -1).readPage(replica);
             for (ByteReader page = new ByteReader(
                             ChangePage.fromResponse(response).changes().getArray());
