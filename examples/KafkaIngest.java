@@ -1,5 +1,7 @@
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.postgresql.PGConnection;
@@ -35,20 +38,28 @@ public class KafkaIngest implements ConsumerRebalanceListener {
     }
 
     public static void main(String[] arguments) throws Exception {
-        Map<String, Object> settings = Map.of(
-                "bootstrap.servers", arguments[1],
-                "group.id", "tidemark-example",
-                "enable.auto.commit", false,
-                "auto.offset.reset", "earliest",
-                "isolation.level", "read_committed",
-                "max.poll.records", 10_000);
         try (Consumer<String, String> consumer =
-                new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+                new KafkaConsumer<>(createSettings(arguments[1]), new StringDeserializer(), new StringDeserializer())) {
             ingestTopic(arguments[0], consumer, arguments[2]);
         }
     }
 
-    /** Runs until an error that a retry cannot resolve, or until {@link Consumer#wakeup}. */
+    /** Without {@code auto.offset.reset=none}, the consumer would skip the records that Kafka has deleted before they were stored. */
+    public static Map<String, Object> createSettings(String bootstrapServers) {
+        return Map.of(
+                "bootstrap.servers", bootstrapServers,
+                "group.id", "tidemark-example",
+                "enable.auto.commit", false,
+                "auto.offset.reset", "none",
+                "isolation.level", "read_committed",
+                "max.poll.records", 10_000);
+    }
+
+    /**
+     * Runs until an error that a retry cannot resolve, or until {@link Consumer#wakeup}.
+     *
+     * @throws OffsetOutOfRangeException if Kafka has deleted the records after a stored offset, or lost those before it
+     */
     public static void ingestTopic(String url, Consumer<String, String> consumer, String topic) throws Exception {
         KafkaIngest ingest = new KafkaIngest(consumer);
         consumer.subscribe(List.of(topic), ingest);
@@ -76,7 +87,11 @@ public class KafkaIngest implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        partitions.forEach(offsets::remove);
+        for (TopicPartition partition : partitions) {
+            offsets.remove(partition);
+            // The current poll needs a position. Its records are ignored, and the stored offset is read before the next.
+            consumer.seekToEnd(List.of(partition));
+        }
     }
 
     @Override
@@ -90,12 +105,16 @@ public class KafkaIngest implements ConsumerRebalanceListener {
             }
         }
         ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(200));
-        for (TopicPartition partition : records.partitions()) {
-            List<ConsumerRecord<String, String>> batch = records.records(partition);
-            Long startOffset = offsets.remove(partition);
-            long endOffset = batch.getLast().offset() + 1;
+        for (TopicPartition partition : consumer.assignment()) {
             // Without a start offset the partition was just assigned, and the next call seeks before it polls.
-            if (startOffset != null && commitBatch(connection, partition, batch, startOffset, endOffset)) {
+            Long startOffset = offsets.remove(partition);
+            if (startOffset == null) {
+                continue;
+            }
+            // The position also passes transaction markers, which Kafka may delete while no record follows.
+            long endOffset = consumer.position(partition);
+            if (endOffset == startOffset
+                    || commitBatch(connection, partition, records.records(partition), startOffset, endOffset)) {
                 offsets.put(partition, endOffset);
             }
         }
@@ -126,19 +145,21 @@ public class KafkaIngest implements ConsumerRebalanceListener {
             String payload = record.value() == null ? "" : '"' + record.value().replace("\"", "\"\"") + '"';
             csv.append(record.offset()).append(',').append(payload).append('\n');
         }
-        connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn("COPY example_events FROM STDIN (FORMAT csv)", new StringReader(csv.toString()));
+        // The driver would encode a Reader in pieces, and so break the surrogate pairs between them.
+        InputStream data = new ByteArrayInputStream(csv.toString().getBytes(StandardCharsets.UTF_8));
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY example_events FROM STDIN (FORMAT csv)", data);
         connection.commit();
         return true;
     }
 
-    private static long readOffset(Connection connection, TopicPartition partition) throws SQLException {
+    /** A partition without a stored offset starts with the oldest record that Kafka has. */
+    private long readOffset(Connection connection, TopicPartition partition) throws SQLException {
+        long firstOffset = consumer.beginningOffsets(List.of(partition)).get(partition);
         try (PreparedStatement upsert = prepareStatement(
                         connection,
-                        "INSERT INTO example_offsets AS stored VALUES (0, ?, ?) ON CONFLICT (topic, kafka_partition)"
+                        "INSERT INTO example_offsets AS stored VALUES (?, ?, ?) ON CONFLICT (topic, kafka_partition)"
                                 + " DO UPDATE SET next_offset = stored.next_offset RETURNING next_offset",
+                        firstOffset,
                         partition.topic(),
                         partition.partition());
                 ResultSet result = upsert.executeQuery()) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,21 @@ class TransientRowsTest {
                             Objects.requireNonNull(change.createInsertion(1).newRow())))
                     .isEqualTo(change);
         }
+    }
+
+    @Example
+    void shiftOfAnAddedKeyDeletesAllRowsBeforeItInsertsAny() {
+        Map<Long, Row> rows = new HashMap<>();
+        List<RowChange> updates = new ArrayList<>();
+        for (long key = 0; key < KEY_COUNT; key++) {
+            rows.put(key, Row.of(key, 0L, key));
+            updates.add(new RowChange(KeyCodec.encode(key), rows.get(key), Row.of(key + 1, 0L, key)));
+        }
+
+        StatementChanges.orderChanges(Objects.requireNonNull(describeTable(defineTable(true))), 0, updates)
+                .forEach(change -> applyChange(rows, change.oldRow(), change.newRow()));
+
+        assertThat(rows).containsOnlyKeys(1L, 2L, 3L);
     }
 
     private static @Nullable PublishedTable describeTable(TableDefinition table) {

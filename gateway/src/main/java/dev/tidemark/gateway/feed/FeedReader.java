@@ -6,10 +6,7 @@ import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.FeedState;
 import dev.tidemark.commit.slot.RestartPoint;
 import dev.tidemark.commit.slot.Slot;
-import dev.tidemark.commit.slot.SlotProtocol;
 import dev.tidemark.core.Cancellation;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -17,6 +14,7 @@ import dev.tidemark.sql.value.FeedPositions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,7 @@ public final class FeedReader implements AutoCloseable {
     private static final int UNIQUE_UPDATE_BYTES = 384;
 
     private final Coordinator coordinator;
-    private final SlotClient slots;
+    private final LongFunction<FeedState> feedFetcher;
     private final Slot slot;
     private final Cancellation cancellation;
     private final MemoryContext memory;
@@ -55,19 +53,21 @@ public final class FeedReader implements AutoCloseable {
     private long reservedBytes;
     private @Nullable TransactionCursor transaction;
 
+    /** {@code feedFetcher} returns a state in which {@code slot} holds the changes after the given timestamp, or throws. */
     FeedReader(
             Coordinator coordinator,
-            SlotClient slots,
+            LongFunction<FeedState> feedFetcher,
             Slot slot,
+            RestartPoint start,
             MemoryContext parentMemory,
             Cancellation cancellation) {
         this.coordinator = coordinator;
-        this.slots = slots;
+        this.feedFetcher = feedFetcher;
         this.slot = slot;
         this.cancellation = cancellation;
         memory = parentMemory.createChild();
         source = coordinator.openSource(cancellation).withMemory(memory);
-        restart = slot.restart();
+        restart = start;
         scope = new PartitionChanges.Scope(source, 0, new TreeMap<>());
     }
 
@@ -143,17 +143,7 @@ public final class FeedReader implements AutoCloseable {
 
     /** Throws if the slot no longer holds what this reader has yet to read. */
     public FeedState fetchFeed() {
-        SlotProtocol.SlotReport report = slots.fetchReport(cancellation);
-        Slot current = report.getSlot(slot.name());
-        if (current.id() != slot.id()) {
-            throw Slot.createMissingError(slot.name());
-        }
-        current.checkValid();
-        if (current.restart().timestamp() > restart.timestamp()) {
-            throw new SqlException(
-                    SqlState.OBJECT_IN_USE, "another session has advanced replication slot \"" + slot.name() + "\"");
-        }
-        return report.feed();
+        return feedFetcher.apply(restart.timestamp());
     }
 
     /** Only a transaction that was too large for its gateway's memory has its updates split, so that needs no buffered form. */

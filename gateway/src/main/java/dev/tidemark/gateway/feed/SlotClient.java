@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.commit.slot.FeedState;
 import dev.tidemark.commit.slot.RestartPoint;
 import dev.tidemark.commit.slot.Slot;
 import dev.tidemark.commit.slot.SlotChange;
@@ -209,7 +210,34 @@ public final class SlotClient {
 
     /** Returns a reader that starts at the restart point of the leased slot. */
     public FeedReader openReader(SlotLease lease, MemoryContext memory, Cancellation cancellation) {
-        return new FeedReader(coordinator, this, lease.getSlot(), memory, cancellation);
+        Slot slot = lease.getSlot();
+        return new FeedReader(
+                coordinator,
+                timestamp -> fetchFeed(slot, timestamp, cancellation),
+                slot,
+                slot.restart(),
+                memory,
+                cancellation);
+    }
+
+    /** See {@link SnapshotPositions#computePosition}. */
+    public long computeSnapshotPosition(long snapshotTimestamp, MemoryContext memory, Cancellation cancellation) {
+        return new SnapshotPositions(coordinator, this, memory, cancellation).computePosition(snapshotTimestamp);
+    }
+
+    /** Throws if {@code slot} no longer holds the changes after {@code timestamp}. */
+    private FeedState fetchFeed(Slot slot, long timestamp, Cancellation cancellation) {
+        SlotReport report = fetchReport(cancellation);
+        Slot current = report.getSlot(slot.name());
+        if (current.id() != slot.id()) {
+            throw Slot.createMissingError(slot.name());
+        }
+        current.checkValid();
+        if (current.restart().timestamp() > timestamp) {
+            throw new SqlException(
+                    SqlState.OBJECT_IN_USE, "another session has advanced replication slot \"" + slot.name() + "\"");
+        }
+        return report.feed();
     }
 
     /** Repeats {@code request} until a leader has answered it. */

@@ -60,12 +60,16 @@ final class SlotRelations {
                     confirmed_timestamp, lag_seconds, retained_bytes
                 FROM tidemark.slots"""));
         relations.defineTable("feed_position", "lsn pg_lsn, timestamp int8", this::readPosition);
+        relations.defineTable("feed_timestamp", "timestamp int8", request -> List.of(Row.of(takeTimestamp(request))));
         for (String name : List.of("pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn")) {
             relations.defineObject(
                     new SystemObject.Macro(SCHEMA, name, List.of(), "(SELECT lsn FROM tidemark.feed_position)"));
         }
         relations.defineObject(new SystemObject.Macro(
-                SCHEMA, "pg_current_xact_id", List.of(), "(SELECT timestamp::text::xid8 FROM tidemark.feed_position)"));
+                SCHEMA,
+                "pg_current_xact_id",
+                List.of(),
+                "(SELECT timestamp::text::xid8 FROM tidemark.feed_timestamp)"));
         // No node is a standby.
         for (String name : List.of("pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn")) {
             relations.defineObject(new SystemObject.Macro(SCHEMA, name, List.of(), "NULL::pg_lsn"));
@@ -167,12 +171,19 @@ final class SlotRelations {
                         request.getCancellation()));
     }
 
-    /** A consumer that copies tables in a transaction, and then streams from this position, must miss nothing in between. */
+    /** A consumer that copies tables in a transaction, and then streams from this position, must miss and repeat nothing. */
     private List<Row> readPosition(SystemRelations.Request request) {
-        long timestamp = request.settings().findTransactionSnapshot() instanceof Long snapshot
+        long timestamp = takeTimestamp(request);
+        long position = request.settings().findTransactionSnapshot() == null
+                ? FeedPositions.getLastPosition(timestamp)
+                : slots.computeSnapshotPosition(timestamp, MemoryContext.getCurrent(), request.getCancellation());
+        return List.of(Row.of(position, timestamp));
+    }
+
+    private long takeTimestamp(SystemRelations.Request request) {
+        return request.settings().findTransactionSnapshot() instanceof Long snapshot
                 ? snapshot
                 : slots.allocateTimestamp(request.getCancellation());
-        return List.of(Row.of(FeedPositions.getLastPosition(timestamp), timestamp));
     }
 
     private List<Row> readSlots(SystemRelations.Request request) {

@@ -18,7 +18,9 @@ import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.gateway.feed.TransientRowReader;
 import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.gateway.view.TransientSource.Step;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.PlanDependencies;
 import dev.tidemark.sql.catalog.RetiredNames;
@@ -36,6 +38,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * thread computes them on demand, so a client that reads slowly needs no queue.
  *
  * <p>Each change carries the timestamp of its transaction. A progress row promises that every change up to and including
- * its timestamp was sent.
+ * its timestamp was sent. Through a slot it combines no transactions, and also sends the rows that one inserts and deletes.
  */
 public final class Subscription implements UpdateCursor {
     /** How far ahead an idle subscription reads. Replicas answer when they get there, so this is the polling interval. */
@@ -99,6 +102,8 @@ public final class Subscription implements UpdateCursor {
     private final SubscriptionText text;
     private final DataflowPlan compiled;
     private final HistoryWindow window;
+    private final TransientSource transientSource;
+    private final TransientRowReader transientReader;
     private final Dataflow dataflow;
     private final HistoryHold hold;
     private final MemoryContext memory;
@@ -108,6 +113,7 @@ public final class Subscription implements UpdateCursor {
     private long frontier;
 
     private @Nullable UpdateCursor pending;
+    private Step pendingStep = Step.COMMITTED;
     private boolean discardsPending;
     private boolean isSnapshotPending;
 
@@ -115,6 +121,7 @@ public final class Subscription implements UpdateCursor {
     private @Nullable Supplier<Dataflow> startCheck;
 
     private Deque<Long> windowTimestamps = new ArrayDeque<>();
+    private Map<Long, Map<Integer, List<Row>>> transientRowsByTimestamp = Map.of();
     private long windowNanos;
     private long reportedProgress = Long.MIN_VALUE;
     private boolean progressIsDue = true;
@@ -145,13 +152,19 @@ public final class Subscription implements UpdateCursor {
         ClusterSource source =
                 coordinator.openSource(cancellation).withCatalog(catalog).withMemory(memory);
         window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()), memory);
-        Environment environment = QueryEnvironments.create(window, request.context(), cancellation, limits);
+        transientSource = new TransientSource(window, catalog);
+        transientReader = new TransientRowReader(
+                source,
+                coordinator.getTopology().getPartitionCount(),
+                request.usesSlot() ? TransientSource.selectTables(plan) : Set.of(),
+                memory);
+        Environment environment = QueryEnvironments.create(transientSource, request.context(), cancellation, limits);
         if (!request.sendsSnapshot() && compiled.isStateless()) {
-            dataflow = compiled.resume(environment, startTimestamp);
+            dataflow = compiled.resume(environment, Step.COMMITTED.toDataflowTimestamp(startTimestamp));
             startCheck = Plans.canFail(plan) ? () -> compiled.start(environment, DataflowPlan.Mode.ONE_SHOT) : null;
         } else {
             dataflow = compiled.start(environment, DataflowPlan.Mode.LIVE);
-            pending = dataflow.hydrate(startTimestamp);
+            pending = dataflow.hydrate(Step.COMMITTED.toDataflowTimestamp(startTimestamp));
             discardsPending = !request.sendsSnapshot();
             isSnapshotPending = true;
         }
@@ -226,13 +239,14 @@ public final class Subscription implements UpdateCursor {
         UpdateBatch output = new UpdateBatch(1);
         while (!output.isFull() && (pending != null || !windowTimestamps.isEmpty())) {
             if (pending == null) {
-                boolean fallsBehind =
-                        !compiled.isLinear() && windowNanos + System.nanoTime() - startNanos > MAX_WINDOW_NANOS;
+                boolean fallsBehind = !compiled.isLinear()
+                        && !request.usesSlot()
+                        && windowNanos + System.nanoTime() - startNanos > MAX_WINDOW_NANOS;
                 frontier = fallsBehind ? windowTimestamps.getLast() : windowTimestamps.getFirst();
                 while (!windowTimestamps.isEmpty() && windowTimestamps.getFirst() <= frontier) {
                     windowTimestamps.removeFirst();
                 }
-                pending = dataflow.advance(frontier);
+                startStep(Step.COMMITTED);
             }
             if (!appendPendingRows(pending, output)) {
                 break;
@@ -249,7 +263,7 @@ public final class Subscription implements UpdateCursor {
             return;
         }
         try (Dataflow check = startCheck.get()) {
-            check.hydrate(frontier).drain(_ -> {});
+            check.hydrate(Step.COMMITTED.toDataflowTimestamp(frontier)).drain(_ -> {});
             if (check.getErrors().findFirst() instanceof SqlError error) {
                 throw error.toException();
             }
@@ -274,12 +288,32 @@ public final class Subscription implements UpdateCursor {
             return;
         }
         windowTimestamps = window.loadRange(frontier, windowEnd);
+        loadTransientRows();
         // Changes and progress after the check above may follow DDL that it did not see.
-        if ((window.hasChanges() || request.sendsProgress() || windowEnd == endTimestamp)
+        if ((window.hasChanges()
+                        || !transientRowsByTimestamp.isEmpty()
+                        || request.sendsProgress()
+                        || windowEnd == endTimestamp)
                 && windowTimestamps.getLast() > latest) {
             checkCatalog(coordinator.refreshCatalog(cancellation));
         }
         windowNanos = 0;
+    }
+
+    /** Adds the timestamps of the transient rows to the window, which ends earlier if they are many. */
+    private void loadTransientRows() {
+        TransientRowReader.Range range = transientReader.readRange(frontier, windowTimestamps.getLast());
+        transientRowsByTimestamp = range.rowsByTimestamp();
+        NavigableSet<Long> timestamps = new TreeSet<>(windowTimestamps);
+        timestamps.addAll(transientRowsByTimestamp.keySet());
+        timestamps.add(range.endTimestamp());
+        windowTimestamps = new ArrayDeque<>(timestamps.headSet(range.endTimestamp(), true));
+    }
+
+    private void startStep(Step step) {
+        pendingStep = step;
+        discardsPending = step == Step.ROWS_REMOVED;
+        pending = dataflow.advance(step.toDataflowTimestamp(frontier));
     }
 
     /** Adds a piece of the changes at the frontier. Returns false if an error follows, which the next call then throws. */
@@ -307,17 +341,36 @@ public final class Subscription implements UpdateCursor {
             return false;
         }
         if (!discardsPending) {
-            Cursors.consolidate(piece)
-                    .forEach(update -> output.add(
-                            new Update(Row.of(frontier, false, update.diff()).concat(update.row()), 1)));
+            Cursors.consolidate(piece).forEach(update -> appendUpdate(update, output));
         }
         if (batch == null) {
             changes.close();
             pending = null;
             discardsPending = false;
             isSnapshotPending = false;
+            if (pendingStep == Step.ROWS_ADDED) {
+                startStep(Step.ROWS_REMOVED);
+            } else if (pendingStep == Step.COMMITTED
+                    && transientRowsByTimestamp.get(frontier) instanceof Map<Integer, List<Row>> rows) {
+                transientSource.setRows(rows);
+                startStep(Step.ROWS_ADDED);
+            }
         }
         return true;
+    }
+
+    /** A row that the transient rows add to the result is retracted at once. One that they remove from it stays. */
+    private void appendUpdate(Update update, List<Update> output) {
+        if (pendingStep == Step.COMMITTED) {
+            output.add(createChangeRow(update.row(), update.diff()));
+        } else if (update.diff() > 0) {
+            output.add(createChangeRow(update.row(), update.diff()));
+            output.add(createChangeRow(update.row(), -update.diff()));
+        }
+    }
+
+    private Update createChangeRow(Row row, long diff) {
+        return new Update(Row.of(frontier, false, diff).concat(row), 1);
     }
 
     private boolean isProgressDue() {

@@ -4,12 +4,15 @@ import static dev.tidemark.systemtests.clients.ClientPrograms.HOME;
 import static dev.tidemark.systemtests.clients.ClientPrograms.getLibpqUrl;
 import static dev.tidemark.systemtests.clients.ClientPrograms.runProgram;
 import static dev.tidemark.systemtests.clients.ClientPrograms.runPsql;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +56,22 @@ class ManualExamplesTest extends ThreeNodeFixture {
         assertThat(output)
                 .contains("INSERT 0 2", "COPY 1", "ALTER SYSTEM", "committed", "dock 2")
                 .containsPattern("1 \\| +7 \\| released \\| +1");
+    }
+
+    @Test
+    void undoRecipeRestoresOnlyTheDeletedRows() throws Exception {
+        runPsql(
+                getLibpqUrl(cluster),
+                DROP_OBJECTS,
+                "CREATE TABLE shipments (id bigint, depot_id int)",
+                "INSERT INTO shipments VALUES (8, 1)");
+
+        runExamples(HOME.resolve("docs/backup.md"));
+
+        try (Connection connection = cluster.connect()) {
+            assertThat(listRows(connection, "SELECT string_agg(id::text, ' ' ORDER BY id) FROM shipments"))
+                    .containsExactly(List.of("1 2 3 8"));
+        }
     }
 
     /** Runs the blocks of {@code page} in one session, with the users and the COPY input that they presuppose. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** A {@link StrictConsumer} can apply every transaction, and then equals the tables. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -198,6 +199,48 @@ class StrictConsumerTest {
             assertThat(new StrictConsumer(SEATS).applyTransaction(consumer.readTransaction()))
                     .hasSize(4 * WIDE_ROW_COUNT + 1)
                     .allMatch(row -> row.table().name().equals("public.seats"));
+            consumer.finishStream();
+        }
+    }
+
+    @Test
+    void positionOfASnapshotFollowsItsLargeTransaction() throws SQLException {
+        createSeats("insert, update, delete, truncate");
+        for (int round = 0; round < 3; round++) {
+            executeAll(
+                    writer,
+                    "INSERT INTO seats (id) SELECT n + %d FROM generate_series(1, 7000) n".formatted(round * 7000));
+            executeAll(writer, "BEGIN", "SELECT count(*) FROM seats");
+            long position = LogSequenceNumber.valueOf(listRows(writer, "SELECT pg_current_wal_lsn()")
+                            .getFirst()
+                            .getFirst())
+                    .asLong();
+            executeAll(writer, "COMMIT", "DELETE FROM seats WHERE id = " + (round + 1));
+
+            try (FeedConsumer consumer = new FeedConsumer(getUrl(), "seats", "seats", position, false)) {
+                assertThat(countChanges(consumer.readTransaction())).isEqualTo(Map.of('D', 1L));
+                consumer.finishStream();
+            }
+        }
+    }
+
+    @Test
+    void renamedTypeHasItsNewName() throws SQLException {
+        createSeats("insert, update, delete, truncate");
+        executeAll(
+                writer,
+                "CREATE TYPE class AS ENUM ('first')",
+                "ALTER TABLE seats ADD class class",
+                "ALTER TYPE class RENAME TO tier",
+                "INSERT INTO seats VALUES (1)",
+                "DROP TABLE seats",
+                "DROP TYPE tier");
+
+        try (FeedConsumer consumer = new FeedConsumer(getUrl(), "seats", "seats")) {
+            assertThat(consumer.readTransaction())
+                    .filteredOn(FeedMessage.TypeName.class::isInstance)
+                    .extracting("name")
+                    .containsExactly("public.tier");
             consumer.finishStream();
         }
     }

@@ -1,0 +1,102 @@
+package dev.tidemark.systemtests.feed;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** SUBSCRIBE through a slot delivers every event of an outbox. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SlotSubscriptionTest {
+    @AutoClose
+    private TestCluster cluster;
+
+    @AutoClose
+    private Connection connection;
+
+    @BeforeAll
+    void startCluster() throws Exception {
+        cluster = TestCluster.start(1, "partitions=3");
+        connection = cluster.connect();
+        executeAll(connection, "SET tidemark.pipeline_mode = 'atomic'");
+    }
+
+    @BeforeEach
+    void createObjects() throws SQLException {
+        executeAll(
+                connection,
+                "CREATE TABLE orders (id int PRIMARY KEY, customer text)",
+                "CREATE TABLE outbox (id int PRIMARY KEY, order_id int, customer text, payload text)",
+                "CREATE PUBLICATION events FOR TABLE orders, outbox",
+                "SELECT * FROM tidemark.create_slot('events', 'events')");
+    }
+
+    @AfterEach
+    void dropObjects() throws SQLException {
+        executeAll(
+                connection,
+                "SELECT pg_drop_replication_slot('events')",
+                "DROP PUBLICATION events",
+                "DROP TABLE orders, outbox");
+    }
+
+    @Test
+    void sendsTheRowsThatOneTransactionInsertsAndDeletes() throws SQLException {
+        executeAll(
+                connection,
+                "BEGIN; INSERT INTO orders VALUES (7, 'ada'); INSERT INTO outbox VALUES (1, 7, 'ada', 'placed'); DELETE FROM outbox; COMMIT",
+                "ALTER TABLE outbox ADD code int UNIQUE",
+                "BEGIN; INSERT INTO outbox VALUES (1, 7, 'ada', 'paid'); DELETE FROM outbox;"
+                        + " INSERT INTO outbox VALUES (1, 8, 'bob', 'draft'); UPDATE outbox SET payload = 'kept'; COMMIT");
+
+        assertThat(readChanges("SELECT payload FROM outbox"))
+                .containsExactly("1 placed", "-1 placed", "1 kept", "1 paid", "-1 paid");
+        for (String condition : List.of("o.id = e.order_id", "o.customer = e.customer")) {
+            assertThat(readChanges("SELECT payload, o.id FROM outbox e JOIN orders o ON " + condition))
+                    .containsExactly("1 placed 7", "-1 placed 7", "1 paid 7", "-1 paid 7");
+        }
+        assertThat(readChanges("SELECT o.id, payload FROM orders o LEFT JOIN outbox e ON o.id = e.order_id"))
+                .containsExactly("1 7 null", "1 7 placed", "-1 7 placed", "1 7 paid", "-1 7 paid");
+        assertThat(readChanges("SELECT count(*) FROM outbox")).containsExactlyInAnyOrder("-1 0", "1 1");
+    }
+
+    /** The first event takes longer than a subscription without a slot spends on one window. */
+    @Test
+    void slowJoinCombinesNoTransactions() throws SQLException {
+        executeAll(connection, "INSERT INTO orders VALUES (7, 'ada')");
+        int eventCount = 20;
+        for (int id = 1; id <= eventCount; id++) {
+            executeAll(connection, "INSERT INTO outbox VALUES (%d, 7)".formatted(id), "DELETE FROM outbox");
+        }
+
+        assertThat(readChanges("SELECT e.id FROM outbox e JOIN orders o ON o.id = e.order_id"
+                        + " WHERE pg_sleep(CASE WHEN e.id + o.id = 8 THEN 1.1 ELSE 0 END)::text = ''"))
+                .filteredOn(change -> change.startsWith("1 "))
+                .isEqualTo(IntStream.rangeClosed(1, eventCount)
+                        .mapToObj(id -> "1 " + id)
+                        .toList());
+    }
+
+    /** Returns the diff and the values of each row. */
+    private List<String> readChanges(String query) throws SQLException {
+        return listRows(
+                        connection,
+                        "SUBSCRIBE (%s) WITH (slot 'events') UP TO %d"
+                                .formatted(query, readLatestTimestamp(connection)))
+                .stream()
+                .map(row -> String.join(" ", row.subList(2, row.size())))
+                .toList();
+    }
+}
