@@ -22,8 +22,10 @@ import dev.tidemark.transport.Empty;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -42,6 +44,12 @@ final class SlotController {
     private final LongSupplier clockMillis;
     private final Map<Long, Lease> leasesBySlotId = new HashMap<>();
     private CompletableFuture<?> invalidation = CompletableFuture.completedFuture(null);
+
+    /** The slots whose lease an earlier leader may have granted, and which its owner has neither renewed nor released. */
+    private final Set<Long> inheritedSlotIds = new HashSet<>();
+
+    private long leadingTerm = -1;
+    private long termStartMillis;
 
     private record Lease(SlotOwner owner, long renewalMillis) {}
 
@@ -67,7 +75,16 @@ final class SlotController {
     }
 
     CompletableFuture<Empty> useSlot(ClusterState state, SlotRequest request) {
-
+        inheritLeases(state);
+        if (inheritedSlotIds.contains(request.slotId())
+                && (request.step() instanceof SlotChange.StartStream || request.step() instanceof SlotChange.Drop)) {
+            // Gateways repeat a request after this state.
+            throw new SqlException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "replication slot \"%s\" may still have a stream of the previous log leader"
+                            .formatted(request.name()));
+        }
+        inheritedSlotIds.remove(request.slotId());
         if (findOwner(request.slotId()) instanceof SlotOwner owner && !owner.equals(request.owner())) {
             throw new SqlException(
                     SqlState.OBJECT_IN_USE,
@@ -94,6 +111,7 @@ final class SlotController {
 
     /** Invalidates one slot at a time, because that can bring the others within the limits. */
     void checkSlots(ClusterState state, DiskPolicy disks) {
+        inheritLeases(state);
         leasesBySlotId.keySet().removeIf(slotId -> findOwner(slotId) == null);
         List<Slot> valid =
                 state.getFeed().slots().values().stream().filter(Slot::isValid).toList();
@@ -110,6 +128,20 @@ final class SlotController {
         } else if (state.getFeed().countRetainedDefinitions(state.catalog(), state.since())
                 > MAX_RETAINED_DEFINITION_COUNT) {
             invalidateSlot(oldest, Slot.Invalidation.SCHEMA_LIMIT);
+        }
+    }
+
+    /** Leases are not in the log, so a new leader gives their owners one timeout to renew them. */
+    private void inheritLeases(ClusterState state) {
+        if (leadingTerm != log.getTerm()) {
+            leadingTerm = log.getTerm();
+            termStartMillis = clockMillis.getAsLong();
+            leasesBySlotId.clear();
+            state.getFeed().slots().values().stream()
+                    .filter(slot -> slot.isStreamed() && applyOverride(slot).isValid())
+                    .forEach(slot -> inheritedSlotIds.add(slot.id()));
+        } else if (clockMillis.getAsLong() - termStartMillis >= SlotProtocol.LEASE_TIMEOUT_MILLIS) {
+            inheritedSlotIds.clear();
         }
     }
 

@@ -4,18 +4,36 @@ import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One page of {@link WorkerProtocol#READ_CHANGES}. {@code changes} is empty if they were only counted. */
-public record ChangePage(Map<FeedPhase, Long> counts, Bytes changes) {
+/**
+ * One page of {@link WorkerProtocol#READ_CHANGES}. {@code changes} is empty if they were only counted.
+ *
+ * @param deferred the change that follows this page, which is then the last of its read
+ */
+public record ChangePage(
+        Map<FeedPhase, Long> counts,
+        Bytes changes,
+        @Since(ClusterVersion.V0_6) @Nullable DeferredChange deferred) {
     private static final Codec<ChangePage> CODEC = Codec.of(ChangePage.class);
     private static final byte[] NO_ROW = {};
+
+    /** What a read does with a change that exceeds its page. A reader of all partitions can hold only a few of those. */
+    public enum LargeChanges {
+        DEFER_ALL,
+        DEFER_ALL_BUT_FIRST
+    }
+
+    /** A change that a read from the page token {@code token} returns first. */
+    public record DeferredChange(long timestamp, Bytes token) {}
 
     /** The change of one key in one transaction or statement. The rows are as stored, so they may lack columns that were added later. */
     public record KeyChange(

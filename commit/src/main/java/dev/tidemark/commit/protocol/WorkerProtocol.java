@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.change.RowLocalWrite;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.format.RowRange;
+import dev.tidemark.commit.protocol.ChangePage.LargeChanges;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ClusterVersion;
@@ -138,6 +139,7 @@ public final class WorkerProtocol {
      * @param phase the only one to return, or null for all
      * @param maxPageBytes 0 to count the changes without returning them
      * @param uniqueColumns by table id, the columns whose update has the phase {@link FeedPhase#UNIQUE_UPDATE}
+     * @param largeChanges null to return a change of any size
      */
     public record ReadChanges(
             List<Integer> tableIds,
@@ -148,7 +150,8 @@ public final class WorkerProtocol {
             long timestamp,
             int maxPageBytes,
             PartitionCursor cursor,
-            @Since(ClusterVersion.V0_6) Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns) {
+            @Since(ClusterVersion.V0_6) Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns,
+            @Since(ClusterVersion.V0_6) @Nullable LargeChanges largeChanges) {
         public ReadChanges {
             uniqueColumns = Objects.requireNonNullElse(uniqueColumns, Map.of());
         }

@@ -119,6 +119,26 @@ class SlotControllerTest {
     }
 
     @Test
+    void newLeaderKeepsAStreamedSlotForItsOwner() {
+        SlotChange.Step start = new SlotChange.StartStream(Set.of("events"));
+        for (String name : List.of("renewed", "abandoned")) {
+            createSlot(name);
+            useSlot(name, FIRST_OWNER, start, false);
+        }
+        cluster.runFor(Duration.ofMillis(SlotProtocol.LEASE_TIMEOUT_MILLIS));
+        cluster.term += 1;
+
+        assertRefusal(() -> useSlot("renewed", SECOND_OWNER, start, false), SqlState.STATEMENT_COMPLETION_UNKNOWN);
+        assertRefusal(
+                () -> useSlot("abandoned", SECOND_OWNER, new SlotChange.Drop(), true),
+                SqlState.STATEMENT_COMPLETION_UNKNOWN);
+        useSlot("renewed", FIRST_OWNER, null, false);
+        assertRefusal(() -> useSlot("renewed", SECOND_OWNER, start, false), SqlState.OBJECT_IN_USE);
+        cluster.runFor(Duration.ofMillis(SlotProtocol.LEASE_TIMEOUT_MILLIS));
+        useSlot("abandoned", SECOND_OWNER, start, false);
+    }
+
+    @Test
     void repeatedCreationSucceedsAndTheNumberOfSlotsIsLimited() {
         IntStream.range(0, Limits.MAX_SLOT_COUNT).forEach(index -> createSlot("slot" + index));
         createSlot("slot0");

@@ -68,7 +68,7 @@ public final class FeedReader implements AutoCloseable {
         memory = parentMemory.createChild();
         source = coordinator.openSource(cancellation).withMemory(memory);
         restart = start;
-        scope = new PartitionChanges.Scope(source, 0, new TreeMap<>());
+        scope = new PartitionChanges.Scope(source, coordinator.getCatalog(), 0, new TreeMap<>());
     }
 
     /** Returns the boundary after the last transaction that {@link #readTransaction} has returned, or at the end of the window. */
@@ -88,7 +88,10 @@ public final class FeedReader implements AutoCloseable {
         }
         if (firstTimestamp >= nextVersionTimestamp) {
             scope = new PartitionChanges.Scope(
-                    source, coordinator.getTopology().getPartitionCount(), feed.collectTables(slot, firstTimestamp));
+                    source,
+                    coordinator.getCatalog(),
+                    coordinator.getTopology().getPartitionCount(),
+                    feed.collectTables(slot, firstTimestamp));
             nextVersionTimestamp = feed.findNextVersionTimestamp(firstTimestamp);
         }
         windowEnd = Math.max(restart.timestamp(), Longs.min(latest, maxTimestamp, nextVersionTimestamp - 1));

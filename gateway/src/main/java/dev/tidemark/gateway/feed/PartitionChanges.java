@@ -10,6 +10,7 @@ import dev.tidemark.commit.slot.UniqueKeys;
 import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.gateway.read.ChangePageCursor;
 import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -37,14 +38,16 @@ final class PartitionChanges implements AutoCloseable {
     /** The tables of one window, and where to read them. */
     static final class Scope {
         private final ClusterSource source;
+        private final Catalog catalog;
         private final int partitionCount;
         private final SortedMap<Integer, PublishedTable> tables;
         private final Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys;
         private final Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns;
         private final Map<Integer, UniqueKeys> uniqueKeysByTableId = new HashMap<>();
 
-        Scope(ClusterSource source, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
+        Scope(ClusterSource source, Catalog catalog, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
             this.source = source;
+            this.catalog = catalog;
             this.partitionCount = partitionCount;
             this.tables = tables;
             addedKeys = collectColumns(tables, PublishedTable::addedKey);
@@ -63,7 +66,7 @@ final class PartitionChanges implements AutoCloseable {
         }
 
         Scope withTables(SortedMap<Integer, PublishedTable> newTables) {
-            return new Scope(source, partitionCount, newTables);
+            return new Scope(source, catalog, partitionCount, newTables);
         }
 
         FeedChange resolveChange(KeyChange change, UpdateOrder.Part part) {
@@ -123,9 +126,11 @@ final class PartitionChanges implements AutoCloseable {
                     .toList();
             Set<Integer> publishedIds = Set.copyOf(tables.keySet());
             return IntStream.range(0, tables.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
-                    .mapToObj(partition -> source.readChangePages(
+                    .mapToObj(partition -> new ChangePageCursor(
+                            source,
+                            catalog,
                             partition,
-                            cursor -> new WorkerProtocol.ReadChanges(
+                            (cursor, largeChanges) -> new WorkerProtocol.ReadChanges(
                                     tableIds,
                                     publishedIds,
                                     addedKeys,
@@ -134,7 +139,8 @@ final class PartitionChanges implements AutoCloseable {
                                     timestamp,
                                     pageBytes,
                                     cursor,
-                                    uniqueColumns)))
+                                    uniqueColumns,
+                                    largeChanges)))
                     .toList();
         }
     }
@@ -149,9 +155,7 @@ final class PartitionChanges implements AutoCloseable {
         currentTimestamp = Long.MAX_VALUE;
         cursorIndex = 0;
         for (ChangePageCursor cursor : cursors) {
-            if (cursor.peekChange() instanceof KeyChange change) {
-                currentTimestamp = Math.min(currentTimestamp, change.timestamp());
-            }
+            currentTimestamp = Math.min(currentTimestamp, cursor.peekTimestamp());
         }
         return currentTimestamp == Long.MAX_VALUE ? null : currentTimestamp;
     }

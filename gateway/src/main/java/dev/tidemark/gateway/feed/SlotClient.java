@@ -150,7 +150,10 @@ public final class SlotClient {
     public long advanceSlot(
             String name, long position, SlotOwner owner, MemoryContext memory, Cancellation cancellation) {
         SlotReport report = fetchReport(cancellation);
-        try (SlotLease lease = acquireLease(report.getSlot(name), null, owner, cancellation)) {
+        Slot known = report.getSlot(name);
+        // That step changes no streamed slot, but tells a new leader that the request is no renewal.
+        SlotChange.Step step = known.isStreamed() ? new SlotChange.StartStream(known.publicationNames()) : null;
+        try (SlotLease lease = acquireLease(known, step, owner, cancellation)) {
             Slot slot = lease.getSlot();
             if (position < slot.confirmedPosition()) {
                 throw new SqlException(

@@ -4,7 +4,9 @@ import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.gateway.read.ChangePageCursor;
 import dev.tidemark.gateway.read.ClusterSource;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ public final class TransientRowReader {
     private static final int ROW_OBJECT_BYTES = 128;
 
     private final ClusterSource source;
+    private final Catalog catalog;
     private final int partitionCount;
     private final Set<Integer> tableIds;
     private final MemoryContext memory;
@@ -36,8 +39,10 @@ public final class TransientRowReader {
 
     private record TableRow(int tableId, Row row) {}
 
-    public TransientRowReader(ClusterSource source, int partitionCount, Set<Integer> tableIds, MemoryContext memory) {
+    public TransientRowReader(
+            ClusterSource source, Catalog catalog, int partitionCount, Set<Integer> tableIds, MemoryContext memory) {
         this.source = source;
+        this.catalog = catalog;
         this.partitionCount = partitionCount;
         this.tableIds = Set.copyOf(tableIds);
         this.memory = memory;
@@ -64,9 +69,11 @@ public final class TransientRowReader {
 
     private PartitionChanges openChanges(long afterTimestamp, long timestamp) {
         return new PartitionChanges(IntStream.range(0, tableIds.isEmpty() ? 0 : partitionCount)
-                .mapToObj(partition -> source.readChangePages(
+                .mapToObj(partition -> new ChangePageCursor(
+                        source,
+                        catalog,
                         partition,
-                        cursor -> new WorkerProtocol.ReadChanges(
+                        (cursor, largeChanges) -> new WorkerProtocol.ReadChanges(
                                 List.of(SystemTables.STATEMENT_CHANGES.id()),
                                 tableIds,
                                 Map.of(),
@@ -75,7 +82,8 @@ public final class TransientRowReader {
                                 timestamp,
                                 PAGE_BYTES,
                                 cursor,
-                                Map.of())))
+                                Map.of(),
+                                largeChanges)))
                 .toList());
     }
 

@@ -374,9 +374,8 @@ public final class ClusterSource implements PartitionedSource {
     }
 
     /** Starts to read the pages of one partition that {@code requests} describes. The next page is always requested ahead. */
-    public ChangePageCursor readChangePages(
-            int partition, Function<PartitionCursor, WorkerProtocol.ReadChanges> requests) {
-        return new ChangePageCursor(new WorkerCall(
+    WorkerCall readChangePages(int partition, Function<PartitionCursor, WorkerProtocol.ReadChanges> requests) {
+        return new WorkerCall(
                 context,
                 List.of(partition),
                 true,
@@ -384,7 +383,7 @@ public final class ClusterSource implements PartitionedSource {
                         worker,
                         WorkerProtocol.READ_CHANGES,
                         requests.apply(cursors.getFirst()),
-                        WorkerProtocol.READ_TIMEOUT_MILLIS)));
+                        WorkerProtocol.READ_TIMEOUT_MILLIS));
     }
 
     /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */

@@ -155,6 +155,7 @@ public final class Subscription implements UpdateCursor {
         transientSource = new TransientSource(window, catalog);
         transientReader = new TransientRowReader(
                 source,
+                catalog,
                 coordinator.getTopology().getPartitionCount(),
                 request.usesSlot() ? TransientSource.selectTables(plan) : Set.of(),
                 memory);
@@ -248,7 +249,7 @@ public final class Subscription implements UpdateCursor {
                 }
                 startStep(Step.COMMITTED);
             }
-            if (!appendPendingRows(pending, output)) {
+            if (!appendPendingRows(Objects.requireNonNull(pending), output)) {
                 break;
             }
         }

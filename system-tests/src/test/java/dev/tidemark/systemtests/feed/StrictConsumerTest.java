@@ -204,6 +204,17 @@ class StrictConsumerTest {
     }
 
     @Test
+    void changesThatExceedAPageKeepTheirOrder() throws SQLException {
+        createSeats("insert, update, delete, truncate");
+        executeAll(writer, "INSERT INTO seats SELECT n, n, repeat('x', n % 2 * 300000) FROM generate_series(1, 12) n");
+        for (int id = 12; id > 0; id--) {
+            executeAll(writer, "UPDATE seats SET code = code + 1 WHERE id = " + id);
+        }
+
+        assertThat(applySeats(13)).startsWith(Map.of('I', 12L)).endsWith(Map.of('U', 1L));
+    }
+
+    @Test
     void positionOfASnapshotFollowsItsLargeTransaction() throws SQLException {
         createSeats("insert, update, delete, truncate");
         for (int round = 0; round < 3; round++) {

@@ -16,6 +16,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.table.ChangeHistory;
 import dev.tidemark.worker.table.StoredTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,11 @@ final class ChangePageReader {
     private final long[] countsByPhase = new long[FeedPhase.values().length];
     private long visitCount;
     private boolean isExhausted;
+
+    /** The changes of the history entry that is being visited. */
+    private final List<KeyChange> entryChanges = new ArrayList<>(2);
+
+    private ChangePage.@Nullable DeferredChange deferred;
 
     /** The unread changes of a table are at or after {@code position} in its history. */
     private record Head(int tableId, Bytes position) {
@@ -111,9 +117,11 @@ final class ChangePageReader {
                         Arrays.stream(FeedPhase.values())
                                 .filter(phase -> countsByPhase[phase.ordinal()] > 0)
                                 .collect(Collectors.toMap(phase -> phase, phase -> countsByPhase[phase.ordinal()])),
-                        Bytes.wrap(changes.toByteArray()))
+                        Bytes.wrap(changes.toByteArray()),
+                        deferred)
                 .toResponse(
                         heads.stream()
+                                .filter(_ -> deferred == null)
                                 .min(heads.comparator())
                                 .map(next -> new WorkerProtocol.PartitionCursor(
                                         replica.getPartition(),
@@ -140,9 +148,28 @@ final class ChangePageReader {
                 addStatementChange(change.getTimestamp(), logged);
             }
         }
+        if (isDeferred()) {
+            deferred = new ChangePage.DeferredChange(
+                    change.getTimestamp(),
+                    PageToken.of(tableId, change.copyKey()).encode());
+            isExhausted = true;
+            return false;
+        }
+        entryChanges.forEach(entryChange -> ChangePage.writeChange(changes, entryChange));
+        entryChanges.clear();
         isExhausted = changes.getLength() > request.maxPageBytes()
                 || (++visitCount % VISITS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos > 0);
         return true;
+    }
+
+    private boolean isDeferred() {
+        long byteCount = 0;
+        for (KeyChange change : entryChanges) {
+            byteCount += change.getByteCount();
+        }
+        return byteCount > request.maxPageBytes()
+                && request.largeChanges() != null
+                && (request.largeChanges() == ChangePage.LargeChanges.DEFER_ALL || changes.getLength() > 0);
     }
 
     private void addNetChange(long timestamp, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
@@ -174,7 +201,7 @@ final class ChangePageReader {
     private void addChange(KeyChange change) {
         countsByPhase[change.phase().ordinal()]++;
         if (request.maxPageBytes() > 0 && (request.phase() == null || request.phase() == change.phase())) {
-            ChangePage.writeChange(changes, change);
+            entryChanges.add(change);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
+import dev.tidemark.commit.protocol.ChangePage.LargeChanges;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.RestartPoint;
@@ -238,6 +239,7 @@ class ChangeFeedModelTest {
     private List<KeyChange> readChanges(List<Integer> tableIds, long afterTimestamp, long timestamp, int pageBytes) {
         List<KeyChange> changes = new ArrayList<>();
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        LargeChanges largeChanges = LargeChanges.DEFER_ALL;
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.ReadChanges(
                     tableIds,
@@ -248,14 +250,22 @@ class ChangeFeedModelTest {
                     timestamp,
                     pageBytes,
                     cursors.getFirst(),
-                    Map.of());
+                    Map.of(),
+                    largeChanges);
             WorkerProtocol.Rows response = new ChangePageReader(request, -1).readPage(replica);
-            for (ByteReader page = new ByteReader(
-                            ChangePage.fromResponse(response).changes().getArray());
-                    page.hasRemaining(); ) {
-                changes.add(ChangePage.readChange(page));
+            ChangePage page = ChangePage.fromResponse(response);
+            int startCount = changes.size();
+            for (ByteReader reader = new ByteReader(page.changes().getArray()); reader.hasRemaining(); ) {
+                changes.add(ChangePage.readChange(reader));
             }
-            cursors = response.unfinished();
+            if (largeChanges == LargeChanges.DEFER_ALL) {
+                assertThat(changes.subList(startCount, changes.size()))
+                        .allMatch(change -> change.getByteCount() <= pageBytes);
+            }
+            largeChanges = page.deferred() == null ? LargeChanges.DEFER_ALL : LargeChanges.DEFER_ALL_BUT_FIRST;
+            cursors = page.deferred() instanceof ChangePage.DeferredChange deferred
+                    ? List.of(new WorkerProtocol.PartitionCursor(0, deferred.token()))
+                    : response.unfinished();
         }
         return changes;
     }
