@@ -27,12 +27,15 @@ public final class CatalogUpgrade {
         if (!catalog.hasReached(ClusterVersion.V0_5)) {
             upgraded = RoundedDefaults.upgradeDefaults(upgraded, ranRelease2);
         }
+        if (AmbiguousUsers.mayAffectCatalog(catalog)) {
+            upgraded = AmbiguousUsers.guardCalls(upgraded);
+        }
         return ViewUpgrade.upgradeViews(upgraded, systemCatalog);
     }
 
     /** Returns what an operator must do before the views and defaults of {@code catalog} can all be used. */
     public static List<String> listWarnings(Catalog catalog) {
-        List<String> warnings = new ArrayList<>();
+        List<String> warnings = new ArrayList<>(AmbiguousUsers.listWarnings(catalog));
         for (ViewDefinition view : catalog.views().values()) {
             if (view.planningError() != null) {
                 warnings.add("the view %s cannot be read until it is created again: %s"

@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
+import dev.tidemark.sql.value.ExactSum;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

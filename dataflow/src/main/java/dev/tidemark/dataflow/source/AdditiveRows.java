@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.sql.value.ExactSum;
 import org.jspecify.annotations.Nullable;
 
 /**

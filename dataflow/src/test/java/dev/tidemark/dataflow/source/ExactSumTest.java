@@ -9,6 +9,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
+import dev.tidemark.sql.value.ExactSum;
 import java.math.BigDecimal;
 import java.util.List;
 import net.jqwik.api.ForAll;

@@ -146,7 +146,11 @@ final class CallBinder {
         List<Expression> arguments = new WholeRows(inputBinder).bindArguments(call);
         ResolvedCall resolved =
                 context.getFunctions().resolveAggregate(call.name().name(), arguments);
-        List<AggregateCall.Ordering> order = inputBinder.bindOrder(call.order());
+        RepeatedKeys keys = new RepeatedKeys(deferred);
+        if (!call.order().isEmpty()) {
+            arguments.forEach(keys::intern);
+        }
+        List<AggregateCall.Ordering> order = AggregateCall.mapOrder(inputBinder.bindOrder(call.order()), keys::intern);
         if (call.distinct() && !arguments.containsAll(AggregateCall.getSortKeys(order))) {
             throw new SqlException(
                     SqlState.INVALID_COLUMN_REFERENCE,

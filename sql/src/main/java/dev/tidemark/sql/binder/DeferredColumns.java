@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.DeferredErrors;
+import dev.tidemark.sql.expression.Entropy;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Comparison;
@@ -43,6 +44,11 @@ final class DeferredColumns {
     private final BindContext context;
     private final Map<Integer, Producer> producersById = new HashMap<>();
 
+    /** The results of {@link #computeShape} for columns, which stay valid after those are attached. */
+    private final Map<Integer, Expression> shapesById = new HashMap<>();
+
+    private final SubqueryShapes subqueryShapes;
+
     /** How to add the columns of {@code relation} to an input. If it {@code catchesErrors}, the last of {@code columns} holds its error. */
     private record Producer(Kind kind, Relation relation, List<Column> columns, boolean catchesErrors) {
         Producer(Kind kind, Relation relation, List<Column> columns) {
@@ -71,6 +77,7 @@ final class DeferredColumns {
 
     DeferredColumns(BindContext context) {
         this.context = context;
+        subqueryShapes = new SubqueryShapes(context.getPlanning());
     }
 
     /** Defers {@code operator}, whose input is {@link Relation#UNIT}, and returns its first column. */
@@ -209,6 +216,41 @@ final class DeferredColumns {
                 || Relations.listOwnExpressions(operator).stream()
                         .map(ConstantFolder::foldConstants)
                         .anyMatch(LinearPlan::canFail);
+    }
+
+    /** Returns whether {@code expression} has a subquery or a volatile call, so that a copy of its text would be bound to other values. */
+    boolean hasOwnValues(Expression expression) {
+        return isReadBy(expression) || Expressions.containsNode(expression, node -> Entropy.match(node) != null);
+    }
+
+    /** Returns a form of {@code expression} that is equal for all copies of its text. It is only for comparisons. */
+    Expression computeShape(Expression expression) {
+        if (Entropy.match(expression) != null) {
+            return Entropy.UNSEEDED;
+        }
+        if (DeferredErrors.findCheckedValue(expression) instanceof Expression value) {
+            return computeShape(value);
+        }
+        if (!(expression instanceof Column column)) {
+            return Expressions.mapChildren(expression, this::computeShape);
+        }
+        if (!shapesById.containsKey(column.index()) && producersById.get(column.index()) instanceof Producer producer) {
+            addShapes(producer);
+        }
+        return shapesById.getOrDefault(column.index(), column);
+    }
+
+    private void addShapes(Producer producer) {
+        List<Column> values =
+                producer.columns().subList(0, producer.columns().size() - (producer.catchesErrors() ? 1 : 0));
+        if (producer.isSubquery()) {
+            shapesById.putAll(ColumnSets.mapById(
+                    values,
+                    subqueryShapes.findFirstColumns(
+                            producer.kind(), new Projection(producer.relation(), values), this::computeShape)));
+        } else if (producer.relation() instanceof Relation.Extend computed) {
+            shapesById.putAll(ColumnSets.mapById(values, Relations.mapAll(computed.expressions(), this::computeShape)));
+        }
     }
 
     boolean isReadBy(Expression expression) {

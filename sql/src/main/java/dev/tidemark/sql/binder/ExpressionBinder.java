@@ -299,7 +299,9 @@ final class ExpressionBinder {
     }
 
     private Expression bindCase(ExpressionNode.Case choice) {
-        Expression subject = choice.subject() == null ? null : context.resolveUnknown(bind(choice.subject()));
+        Expression subject = choice.subject() == null
+                ? null
+                : scope.markRewrittenOperand(context.resolveUnknown(bind(choice.subject())));
         List<Expression> conditions = new ArrayList<>();
         List<Expression> branches = new ArrayList<>();
         for (ExpressionNode condition : choice.conditions()) {

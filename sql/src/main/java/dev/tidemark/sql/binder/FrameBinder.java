@@ -49,18 +49,45 @@ final class FrameBinder {
         Iterator<ExpressionNode> offsets = node.offsets().iterator();
         for (WindowFrame.Edge edge : List.of(frame.start(), frame.end())) {
             Expression offset = edge.hasOffset() ? bindOffset(offsets.next(), offsetType, frame.unit()) : NONE;
-            operands.add(
-                    isRange && edge.hasOffset()
-                            ? functions.resolveOperator(
-                                    (edge == WindowFrame.Edge.PRECEDING)
-                                                    == order.getFirst().descending()
-                                            ? "+"
-                                            : "-",
-                                    key,
-                                    offset)
-                            : offset);
+            if (isRange && edge.hasOffset()) {
+                boolean descending = order.getFirst().descending();
+                boolean isStart = operands.size() == 1;
+                offset = applyOffset(
+                        key, offset, (edge == WindowFrame.Edge.PRECEDING) == descending, isStart == descending);
+            }
+            operands.add(offset);
         }
         return operands;
+    }
+
+    /** As in PostgreSQL, a floating-point bound that overflows is infinite, and the difference of two infinities excludes no number. */
+    private Expression applyOffset(Expression key, Expression offset, boolean isAdded, boolean isUpperBound) {
+        Expression bound = functions.resolveOperator(isAdded ? "+" : "-", key, offset);
+        if (!key.type().equals(SqlType.FLOAT8)) {
+            return bound;
+        }
+        // The bound is this plus the offset, or the negation of that sum.
+        Expression addend = isAdded ? key : functions.resolvePrefixOperator("-", key);
+        return new Expression.Case(
+                List.of(
+                        new Expression.And(List.of(
+                                functions.resolveOperator("=", addend, createInfinity(false)),
+                                functions.resolveOperator("=", offset, createInfinity(true)))),
+                        new Expression.Or(List.of(
+                                functions.resolveOperator("<=", addend, createDouble(0)),
+                                functions.resolveOperator(">=", addend, createInfinity(true)))),
+                        functions.resolveOperator(
+                                ">", offset, functions.resolveOperator("-", createDouble(Double.MAX_VALUE), addend))),
+                List.of(createInfinity(isUpperBound), bound, createInfinity(isAdded)),
+                bound);
+    }
+
+    private static Expression createInfinity(boolean isPositive) {
+        return createDouble(isPositive ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
+    }
+
+    private static Expression createDouble(double value) {
+        return new Expression.Constant(value, SqlType.FLOAT8);
     }
 
     /** Returns {@code key} in a type that also holds its sum with any offset. */
@@ -96,11 +123,15 @@ final class FrameBinder {
                     "RANGE with an offset of type " + value.type() + " for this column type");
         }
         Expression offset = binder.coerceArgument(value, type, unit.name());
+        Expression isNegative = functions.resolveOperator("<", offset, functions.resolvePrefixOperator("-", offset));
         return Guards.raiseIf(
                 new Expression.IsNull(offset),
                 SqlError.of(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"),
                 Guards.raiseIf(
-                        functions.resolveOperator("<", offset, functions.resolvePrefixOperator("-", offset)),
+                        type.equals(SqlType.FLOAT8)
+                                ? new Expression.Or(List.of(
+                                        isNegative, functions.resolveOperator("=", offset, createDouble(Double.NaN))))
+                                : isNegative,
                         SqlError.of(SqlState.INVALID_FRAME_SIZE, "frame offset must not be negative"),
                         offset));
     }

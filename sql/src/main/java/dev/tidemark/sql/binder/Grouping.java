@@ -32,6 +32,11 @@ final class Grouping {
     private final Map<AggregateCall, Column> aggregates = new LinkedHashMap<>();
     private final Map<Expression, Column> keysByExpression = new LinkedHashMap<>();
     private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
+    private final RepeatedKeys repeatedKeys;
+
+    /** The column of each constant key of a grouping set, by that constant and the index of its output. */
+    private final Map<Map.Entry<Expression, Integer>, Column> constantKeys = new LinkedHashMap<>();
+
     private List<List<Expression>> sets = List.of();
     private final Set<Integer> rewrittenIds = new HashSet<>();
     private Relation input = Relation.UNIT;
@@ -43,6 +48,7 @@ final class Grouping {
         this.context = context;
         this.deferred = deferred;
         this.source = source;
+        repeatedKeys = new RepeatedKeys(deferred);
     }
 
     DeferredColumns getDeferred() {
@@ -72,20 +78,48 @@ final class Grouping {
         return groupingCalls.computeIfAbsent(keys, _ -> context.getPlanning().createColumn(SqlType.INT4));
     }
 
+    /** Returns a column with the value {@code key}, which is NULL in the sets that omit it. {@code outputIndex} is -1 unless it is selected. */
+    Column addConstantKey(Expression key, int outputIndex) {
+        return constantKeys.computeIfAbsent(
+                Map.entry(key, outputIndex), _ -> context.getPlanning().createColumn(key.type()));
+    }
+
+    /** Returns the key that {@code argument} of GROUPING names. */
+    private Expression resolveKey(Expression argument) {
+        return constantKeys.entrySet().stream()
+                .filter(entry -> entry.getKey().getKey().equals(argument))
+                .<Expression>map(Map.Entry::getValue)
+                .findFirst()
+                .orElseGet(() -> findOriginalKey(argument));
+    }
+
+    private Expression findOriginalKey(Expression expression) {
+        return Objects.requireNonNullElse(repeatedKeys.findOriginal(expression), expression);
+    }
+
     /** Sets the rows to group and the keys of each grouping set, after all aggregates have been added. */
     void setInput(Relation rows, List<List<Expression>> keySets) {
         sets = keySets;
         List<Expression> keys = sets.size() == 1
                 ? sets.getFirst()
                 : sets.stream().flatMap(List::stream).distinct().toList();
-        if (!groupingCalls.keySet().stream().allMatch(keys::containsAll)) {
+        keys.forEach(repeatedKeys::intern);
+        if (!groupingCalls.keySet().stream()
+                .flatMap(List::stream)
+                .map(this::resolveKey)
+                .allMatch(keys::contains)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR,
                     "arguments to GROUPING must be grouping expressions of the associated query level");
         }
         BitSet aggregateIds = getAggregateIds();
         keySetFunctions = deferred.findSetFunctions(keys);
-        Relation expanded = deferred.attachSetFunctions(rows, keySetFunctions);
+        Relation expanded = deferred.attachSetFunctions(
+                Relations.createExtend(
+                        rows,
+                        List.copyOf(constantKeys.values()),
+                        constantKeys.keySet().stream().map(Map.Entry::getKey).toList()),
+                keySetFunctions);
         RowOrders.Ordered ordered = aggregates.keySet().stream().anyMatch(AggregateCall::followsInputOrder)
                 ? context.getRowOrders().deriveTotalOrder(expanded)
                 : new RowOrders.Ordered(expanded, List.of());
@@ -111,8 +145,9 @@ final class Grouping {
 
     /** Returns {@code expression} over the group keys and aggregates. */
     Expression rewrite(Expression expression) {
-        Column key = keysByExpression.get(expression);
-        if (key != null && (sets.size() > 1 || !ColumnSets.readsNoColumn(expression))) {
+        Column key = keysByExpression.get(
+                keysByExpression.containsKey(expression) ? expression : findOriginalKey(expression));
+        if (key != null && !ColumnSets.readsNoColumn(expression)) {
             return key;
         }
         if (!(expression instanceof Column column)) {
@@ -179,7 +214,7 @@ final class Grouping {
         return groupingCalls.keySet().stream()
                 .<Expression>map(arguments -> new Expression.Constant(
                         arguments.stream()
-                                .mapToLong(key -> set.contains(key) ? 0 : 1)
+                                .mapToLong(key -> set.contains(resolveKey(key)) ? 0 : 1)
                                 .reduce(0, (mask, bit) -> 2 * mask + bit),
                         SqlType.INT4))
                 .toList();

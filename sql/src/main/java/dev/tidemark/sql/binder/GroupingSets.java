@@ -3,10 +3,14 @@ package dev.tidemark.sql.binder;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.logical.PlanningContext;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Expands GROUPING SETS, ROLLUP and CUBE into the lists of keys that they group by. */
@@ -18,6 +22,36 @@ final class GroupingSets {
 
     GroupingSets(Function<ExpressionNode, Expression> keyBinder) {
         this.keyBinder = keyBinder;
+    }
+
+    /** Returns whether the item {@code node} of GROUP BY is GROUPING SETS, ROLLUP or CUBE. */
+    static boolean isConstruct(ExpressionNode node) {
+        return node instanceof ExpressionNode.Call call
+                && call.name().schema() == null
+                && List.of(ExpressionNode.Call.GROUPING_SETS, "rollup", "cube")
+                        .contains(call.name().name());
+    }
+
+    /**
+     * Returns {@code source} with a separate column for each field. Equal outputs of a subquery share one, but a set may omit one of them.
+     * A column that USING has merged stays that of its input.
+     */
+    static FromBinder.Source separateFields(PlanningContext planning, FromBinder.Source source) {
+        Map<Column, Scope.Field> firstFields = new HashMap<>();
+        List<Scope.Field> fields = new ArrayList<>();
+        List<Column> copies = new ArrayList<>();
+        List<Expression> originals = new ArrayList<>();
+        for (Scope.Field field : source.fields()) {
+            Scope.Field first = firstFields.putIfAbsent(field.column(), field);
+            if (first == null || (field.qualifiedOnly() && field.name().equals(first.name()))) {
+                fields.add(field);
+            } else {
+                copies.add(planning.createColumn(field.column().type()));
+                originals.add(field.column());
+                fields.add(field.withColumn(copies.getLast()));
+            }
+        }
+        return new FromBinder.Source(Relations.createExtend(source.relation(), copies, originals), fields);
     }
 
     /** Returns the sets of a GROUP BY clause with {@code items}. A plain one has a single set. */

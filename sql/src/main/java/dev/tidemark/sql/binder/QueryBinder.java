@@ -119,7 +119,8 @@ final class QueryBinder {
                         projection.relation(),
                         body.names(),
                         outputs,
-                        new SelectList(body.names(), outputs, body.origins()).bindOrder(query.order(), binder),
+                        new SelectList(body.names(), outputs, body.origins())
+                                .bindOrder(query.order(), binder, key -> key),
                         body.origins()),
                 null,
                 query,

@@ -32,6 +32,7 @@ final class Scope {
     private final @Nullable List<Expression> macroArguments;
     private @Nullable Map<String, List<Field>> fieldsByName;
     private @Nullable Grouping grouping;
+    private boolean hasGroupingSets;
 
     /**
      * A visible column.
@@ -70,6 +71,10 @@ final class Scope {
 
         Field toWholeRow() {
             return new Field(relationName, name, column, qualifiedOnly, presence, true, origin);
+        }
+
+        Field withColumn(Column newColumn) {
+            return new Field(relationName, name, newColumn, qualifiedOnly, presence, isWholeRow, origin);
         }
 
         Field withOrigin(Origin newOrigin) {
@@ -133,6 +138,22 @@ final class Scope {
         Scope child = createChild(childFields);
         child.grouping = childGrouping;
         return child;
+    }
+
+    /** Returns the scope of the keys of a query level, or of the expressions that may repeat them. */
+    Scope withGroupingSets(boolean isPresent) {
+        Scope copy = new Scope(parent, fields, commonTable, macroArguments);
+        copy.grouping = grouping;
+        copy.hasGroupingSets = isPresent;
+        return copy;
+    }
+
+    /**
+     * Returns {@code operand} for a construct that is bound to other operators, as {@code a IS NOT NULL} is to {@code NOT (a IS NULL)}.
+     * Such a part is not in the text, so it must not equal a key of a grouping set.
+     */
+    Expression markRewrittenOperand(Expression operand) {
+        return hasGroupingSets ? new Expression.Coalesce(List.of(operand), operand.type()) : operand;
     }
 
     /** Returns the grouping of the innermost query level that has one of the columns {@code ids}, or else of this one. It is null where aggregates are not allowed. */

@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
@@ -13,6 +14,7 @@ import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.QueryNode;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,8 @@ final class SelectBinder {
     private final Scope groupedScope;
     private final Grouping grouping;
     private final Windows windows;
+    private final RepeatedKeys repeatedKeys;
+    private final boolean hasGroupingSets;
     private Relation relation;
     private List<Expression> outputs = List.of();
     private List<Expression> distinctKeys = List.of();
@@ -37,11 +41,14 @@ final class SelectBinder {
         this.context = context;
         this.select = select;
         deferred = new DeferredColumns(context);
-        source = new FromBinder(context, outer).bindFromList(select.from());
+        repeatedKeys = new RepeatedKeys(deferred);
+        hasGroupingSets = select.groupBy() != null && select.groupBy().stream().anyMatch(GroupingSets::isConstruct);
+        FromBinder.Source from = new FromBinder(context, outer).bindFromList(select.from());
+        source = hasGroupingSets ? GroupingSets.separateFields(context.getPlanning(), from) : from;
         scope = outer.createChild(source.fields());
         grouping = new Grouping(context, deferred, source);
-        windows = new Windows(context, deferred);
-        groupedScope = outer.createGroupedChild(source.fields(), grouping);
+        windows = new Windows(context, deferred, repeatedKeys);
+        groupedScope = outer.createGroupedChild(source.fields(), grouping).withGroupingSets(hasGroupingSets);
         relation = source.relation();
     }
 
@@ -52,7 +59,12 @@ final class SelectBinder {
         }
         ExpressionBinder binder =
                 new ExpressionBinder(context, groupedScope, new Clause("a select list", deferred, true, null, windows));
-        SelectList list = SelectList.bindItems(select.items(), binder);
+        SelectList items = SelectList.bindItems(select.items(), binder);
+        boolean hasKeys = !orderItems.isEmpty()
+                || !select.distinctOn().isEmpty()
+                || select.groupBy() != null
+                || windows.hasCalls();
+        outputs = hasKeys ? repeatedKeys.internOutputs(items.outputs()) : items.outputs();
         if (select.where() != null) {
             relation = deferred.applyFilter(
                     relation,
@@ -63,13 +75,15 @@ final class SelectBinder {
                 ? Expressions.TRUE
                 : new ExpressionBinder(context, groupedScope, Clause.createRowClause("HAVING", deferred))
                         .bindCondition(select.having(), "HAVING");
-        outputs = list.outputs();
-        order = list.bindOrder(orderItems, binder);
+        // Grouping sets can replace a constant output, which ORDER BY may name.
+        List<List<Expression>> sets = hasGroupingSets ? bindGroupBy(items) : null;
+        SelectList list = items.withOutputs(outputs);
+        order = list.bindOrder(orderItems, binder, repeatedKeys::intern);
         distinctKeys = select.distinctOn().stream()
-                .map(node -> list.bindKey(node, "DISTINCT ON", false, binder))
+                .map(node -> list.bindKey(node, "DISTINCT ON", false, binder, repeatedKeys::intern))
                 .toList();
         if (select.groupBy() != null || select.having() != null || grouping.hasAggregates()) {
-            applyGrouping(list, having);
+            applyGrouping(sets != null ? sets : bindGroupBy(list), having);
         }
         relation = windows.attachWindows(
                 relation, Relations.concat(outputs, Relations.concat(AggregateCall.getSortKeys(order), distinctKeys)));
@@ -94,10 +108,41 @@ final class SelectBinder {
         return source;
     }
 
-    private void applyGrouping(SelectList list, Expression having) {
-        ExpressionBinder binder = new ExpressionBinder(context, scope, Clause.createRowClause("GROUP BY", deferred));
-        List<List<Expression>> sets = new GroupingSets(node -> list.bindKey(node, "GROUP BY", true, binder))
+    private List<List<Expression>> bindGroupBy(SelectList items) {
+        ExpressionBinder binder = new ExpressionBinder(
+                context, scope.withGroupingSets(hasGroupingSets), Clause.createRowClause("GROUP BY", deferred));
+        SelectList list = items.withOutputs(outputs);
+        return new GroupingSets(node -> {
+                    Expression key = list.bindKey(node, "GROUP BY", true, binder, repeatedKeys::intern);
+                    return hasGroupingSets && ColumnSets.readsNoColumn(key)
+                            ? replaceConstantKey(key, list, list.findOutputIndex(node, "GROUP BY", true, binder))
+                            : key;
+                })
                 .expandClause(Objects.requireNonNullElse(select.groupBy(), List.of()));
+    }
+
+    /**
+     * Returns a column for the constant {@code key}. As in PostgreSQL, it replaces only the output at {@code namedIndex} or, if that is
+     * -1, the first equal one. Other equal constants stay constant.
+     */
+    private Expression replaceConstantKey(Expression key, SelectList list, int namedIndex) {
+        int index = namedIndex >= 0
+                ? namedIndex
+                : Relations.mapAll(
+                                list.outputs(),
+                                output -> output.type().equals(SqlType.UNKNOWN) && output instanceof Expression.Constant
+                                        ? context.resolveUnknown(output)
+                                        : output)
+                        .indexOf(key);
+        Expression column = grouping.addConstantKey(key, index);
+        if (index >= 0) {
+            outputs = new ArrayList<>(outputs);
+            outputs.set(index, column);
+        }
+        return column;
+    }
+
+    private void applyGrouping(List<List<Expression>> sets, Expression having) {
         sets.forEach(keys -> windows.checkNotReadBy(keys, "GROUP BY"));
         grouping.setInput(relation, sets);
         windows.mapOperands(grouping::rewrite);

@@ -11,8 +11,8 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The bound columns of a select list or RETURNING list. */
 record SelectList(List<String> names, List<Expression> outputs, List<Origin> origins) {
@@ -52,9 +52,25 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
         }
     }
 
-    /** Binds an item of {@code clauseName}, which may be the position or name of an output, or else an expression over the input. */
-    Expression bindKey(ExpressionNode node, String clauseName, boolean prefersInput, ExpressionBinder binder) {
-        Expression key = null;
+    SelectList withOutputs(List<Expression> newOutputs) {
+        return new SelectList(names, newOutputs, origins);
+    }
+
+    /** Binds an item of {@code clauseName}, which may be the position or name of an output, or else an expression over the input,
+     * which {@code interner} may replace by one that it repeats. */
+    Expression bindKey(
+            ExpressionNode node,
+            String clauseName,
+            boolean prefersInput,
+            ExpressionBinder binder,
+            UnaryOperator<Expression> interner) {
+        int index = findOutputIndex(node, clauseName, prefersInput, binder);
+        return binder.getContext().resolveUnknown(index >= 0 ? outputs.get(index) : interner.apply(binder.bind(node)));
+    }
+
+    /** Returns the index of the output whose position or name the item {@code node} of {@code clauseName} is, or -1. */
+    int findOutputIndex(ExpressionNode node, String clauseName, boolean prefersInput, ExpressionBinder binder) {
+        int index = -1;
         if (node instanceof ExpressionNode.Literal literal) {
             if (!literal.type().equals(SqlType.INT4) || !(literal.value() instanceof Long position)) {
                 throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName);
@@ -64,20 +80,20 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
                         SqlState.INVALID_COLUMN_REFERENCE,
                         clauseName + " position " + position + " is not in select list");
             }
-            key = outputs.get(position.intValue() - 1);
+            index = position.intValue() - 1;
             binder.getContext().notePositionalUse(outputs.subList(0, position.intValue()));
         } else if (node instanceof ExpressionNode.ColumnReference column && column.relationName() == null) {
             binder.getContext()
                     .getImplicitReferences()
                     .noteName(column.name(), hasSeveralMeanings(column.name(), binder.getScope()));
             if (!(prefersInput && binder.getScope().hasOwnColumn(column.name()))) {
-                key = findOutput(column.name(), clauseName);
+                index = findNamedOutput(column.name(), clauseName);
             }
         }
-        if (key instanceof Expression.Column output) {
+        if (index >= 0 && outputs.get(index) instanceof Expression.Column output) {
             binder.getContext().noteReference(output);
         }
-        return binder.getContext().resolveUnknown(key != null ? key : findEqualOutput(binder.bind(node)));
+        return index;
     }
 
     /** Returns whether {@code name} belongs to an output and to another column of {@code scope}. */
@@ -86,26 +102,18 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
         return index >= 0 && scope.hasOtherColumn(name, outputs.get(index));
     }
 
-    /** A key that repeats the text of an output is that output, also if it is volatile. */
-    private Expression findEqualOutput(Expression key) {
-        Expression unseeded = VolatileCalls.removeSeeds(key);
-        return unseeded == key
-                ? key
-                : outputs.stream()
-                        .filter(output -> VolatileCalls.removeSeeds(output).equals(unseeded))
-                        .findFirst()
-                        .orElse(key);
-    }
-
-    List<AggregateCall.Ordering> bindOrder(List<QueryNode.SortItem> items, ExpressionBinder binder) {
+    List<AggregateCall.Ordering> bindOrder(
+            List<QueryNode.SortItem> items, ExpressionBinder binder, UnaryOperator<Expression> interner) {
         checkColumnCount(items.size());
         return items.stream()
                 .map(item -> new AggregateCall.Ordering(
-                        bindKey(item.expression(), "ORDER BY", false, binder), item.descending(), item.nullsFirst()))
+                        bindKey(item.expression(), "ORDER BY", false, binder, interner),
+                        item.descending(),
+                        item.nullsFirst()))
                 .toList();
     }
 
-    private @Nullable Expression findOutput(String name, String clauseName) {
+    private int findNamedOutput(String name, String clauseName) {
         List<Expression> matches = IntStream.range(0, names.size())
                 .filter(index -> names.get(index).equals(name))
                 .mapToObj(outputs::get)
@@ -114,6 +122,6 @@ record SelectList(List<String> names, List<Expression> outputs, List<Origin> ori
         if (matches.size() > 1) {
             throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + name + "\" is ambiguous");
         }
-        return matches.isEmpty() ? null : matches.getFirst();
+        return names.indexOf(name);
     }
 }

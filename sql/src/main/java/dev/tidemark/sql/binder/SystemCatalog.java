@@ -1,5 +1,7 @@
 package dev.tidemark.sql.binder;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.parser.StatementParser;
@@ -33,6 +35,11 @@ public final class SystemCatalog {
                     case SystemObject.TableFunction _, SystemObject.Macro _ -> Stream.of();
                 })
                 .toList();
+    }
+
+    /** Returns the relations that a plan scans. It holds the definition of a system view instead. */
+    public List<SystemObject.Table> listTables() {
+        return ImmutableList.copyOf(Iterables.filter(objects, SystemObject.Table.class));
     }
 
     private SystemObject.Table describeView(SystemObject.View view) {

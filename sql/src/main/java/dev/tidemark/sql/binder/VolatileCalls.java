@@ -135,11 +135,6 @@ final class VolatileCalls {
                         : entropy);
     }
 
-    /** Returns {@code expression} without what tells its volatile calls from others with the same text. */
-    static Expression removeSeeds(Expression expression) {
-        return Expressions.rewrite(expression, node -> Entropy.match(node) == null ? node : Entropy.UNSEEDED);
-    }
-
     private static Set<Integer> collectCallSites(Consumer<UnaryOperator<Expression>> traversal) {
         Set<Integer> callSites = new HashSet<>();
         traversal.accept(expression -> Entropy.mapAll(expression, entropy -> {

@@ -53,7 +53,10 @@ final class WholeRows {
                     List.of(fieldTest, test.negated() ? Expressions.FALSE : Expressions.TRUE), SqlType.BOOLEAN);
         }
         return Expressions.combineConjuncts(Relations.mapAll(
-                values, value -> test.negated() ? Predicates.createIsNotNull(value) : new Expression.IsNull(value)));
+                values,
+                value -> test.negated()
+                        ? Predicates.createIsNotNull(binder.getScope().markRewrittenOperand(value))
+                        : new Expression.IsNull(value)));
     }
 
     private @Nullable List<Scope.Field> findFields(ExpressionNode node, boolean readsColumns) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -52,6 +53,7 @@ final class Windows {
 
     private final BindContext context;
     private final DeferredColumns deferred;
+    private final RepeatedKeys repeatedKeys;
     private final List<Map.Entry<Call, Column>> calls = new ArrayList<>();
 
     private record Window(List<Expression> partitionKeys, List<AggregateCall.Ordering> order) {}
@@ -67,8 +69,9 @@ final class Windows {
         }
     }
 
-    Windows(BindContext context, DeferredColumns deferred) {
+    Windows(BindContext context, DeferredColumns deferred, RepeatedKeys repeatedKeys) {
         this.context = context;
+        this.repeatedKeys = repeatedKeys;
         this.deferred = deferred;
     }
 
@@ -81,9 +84,12 @@ final class Windows {
                 new ExpressionBinder(context, outer.getScope(), Clause.createRowClause("a window function", deferred));
         // As in PostgreSQL, the arguments, the order and the partition keys type a parameter in this order.
         List<Expression> arguments = binder.bindAll(call.arguments());
-        List<AggregateCall.Ordering> order = binder.bindOrder(node.order());
-        Window window =
-                new Window(Relations.mapAll(binder.bindAll(node.partitionKeys()), context::resolveUnknown), order);
+        List<AggregateCall.Ordering> order =
+                AggregateCall.mapOrder(binder.bindOrder(node.order()), repeatedKeys::intern);
+        Window window = new Window(
+                Relations.mapAll(
+                        binder.bindAll(node.partitionKeys()), key -> repeatedKeys.intern(context.resolveUnknown(key))),
+                order);
         Framing framing = new Framing(window, node.frame(), new FrameBinder(binder).bindOperands(node, order));
         if (!Functions.isAggregate(call.name().name())) {
             if (call.filter() != null) {
@@ -146,9 +152,11 @@ final class Windows {
             case "percent_rank/0", "cume_dist/0" -> {
                 return new AggregateCall(name, List.of(), false, null, SqlType.FLOAT8);
             }
-            case "ntile/1" ->
-                operands = List.of(context.getFunctions()
-                        .castExpression(arguments.getFirst(), SqlType.INT4, CastContext.IMPLICIT));
+            case "ntile/1" -> {
+                Expression tileCount =
+                        context.getFunctions().castExpression(arguments.getFirst(), SqlType.INT4, CastContext.IMPLICIT);
+                return new AggregateCall(selectVersion(name), List.of(tileCount), false, null, SqlType.INT4);
+            }
             case "nth_value/2" ->
                 operands = List.of(
                         context.resolveUnknown(arguments.getFirst()),
@@ -192,7 +200,7 @@ final class Windows {
                 Expression sum = addFilteredCall(
                         framing,
                         DerivedAggregates.replaceFunction(aggregate, "sum", argument, sumType),
-                        "sum",
+                        sumType.equals(SqlType.FLOAT8) ? selectVersion("sum") : "sum",
                         functions.castExpression(argument, sumType, CastContext.IMPLICIT));
                 yield sumType.equals(type) ? sum : functions.castExpression(sum, type, CastContext.ASSIGNMENT);
             }
@@ -213,6 +221,11 @@ final class Windows {
         };
     }
 
+    /** Returns the name of the latest version of {@code function} that all nodes have. */
+    private String selectVersion(String function) {
+        return context.getCatalog().hasReached(ClusterVersion.V0_6) ? function + "#2" : function;
+    }
+
     /** Adds {@code function} of {@code argument}, which becomes NULL for the rows that {@code aggregate} skips. */
     private Column addFilteredCall(Framing framing, AggregateCall aggregate, String function, Expression argument) {
         Expression value = aggregate.filter() == null
@@ -220,6 +233,10 @@ final class Windows {
                 : new Expression.Case(
                         List.of(aggregate.filter()), List.of(argument), new Constant(null, argument.type()));
         return addFramedCall(framing, new AggregateCall(function, List.of(value), false, null, aggregate.type()));
+    }
+
+    boolean hasCalls() {
+        return !calls.isEmpty();
     }
 
     void checkNotReadBy(List<Expression> expressions, String clauseName) {

@@ -43,7 +43,7 @@ public record ViewDefinition(
         @Nullable String planningError,
         @Since(ClusterVersion.V0_5) @Nullable ViewCreation creation) {
     /** A release increases this if earlier ones may have stored wrong plans or rows, so that its upgrade replaces them. */
-    public static final int PLANNER_VERSION = 1;
+    public static final int PLANNER_VERSION = 2;
 
     public ViewDefinition(
             int id,
@@ -72,7 +72,12 @@ public record ViewDefinition(
                 null);
     }
 
-    /** Returns whether the next raise of the cluster version replaces its plan and its storage. */
+    /** Returns the planner version of the views that are planned under {@code catalog}, whose cluster version decides which functions they use. */
+    public static int getPlannerVersion(Catalog catalog) {
+        return catalog.hasReached(ClusterVersion.V0_6) ? PLANNER_VERSION : 1;
+    }
+
+    /** Returns whether the next raise of the cluster version examines its plan and its storage. */
     public boolean isOutdated() {
         return plannerVersion < PLANNER_VERSION;
     }
@@ -116,15 +121,14 @@ public record ViewDefinition(
     /** Returns the form in which an upgrade keeps a view that it cannot plan, for the reason {@code message}. */
     public ViewDefinition withPlanningError(String message) {
         return withStorage(new Plan.Values(List.of(), plan.types()), materialized ? List.of() : null)
-                .markUpgraded(message);
+                .copyWithState(plannerVersion, message, creation);
     }
 
-    /** Returns this view with the current planner version, and with {@code message} as its planning error. */
-    public ViewDefinition markUpgraded(@Nullable String message) {
-        return copyWithState(PLANNER_VERSION, message, creation);
+    public ViewDefinition withPlannerVersion(int version) {
+        return copyWithState(version, planningError, creation);
     }
 
-    public ViewDefinition withCreation(ViewCreation newCreation) {
+    public ViewDefinition withCreation(@Nullable ViewCreation newCreation) {
         return copyWithState(plannerVersion, planningError, newCreation);
     }
 

@@ -90,7 +90,8 @@ public final class ViewEditor {
         }
         Set<Integer> dependencyIds = new TreeSet<>(Sets.union(context.getDependencyIds(), references.regclassIds()));
         return new ViewDefinition(id, name, materialized, query.names(), queryText, plan, dependencyIds, resultTable)
-                .withReferences(context.getNamedColumns(), references);
+                .withReferences(context.getNamedColumns(), references)
+                .withPlannerVersion(ViewDefinition.getPlannerVersion(catalog));
     }
 
     private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {

@@ -46,6 +46,15 @@ public final class DeferredErrors {
                 new Expression.Call(RAISE_FUNCTION, List.of(encodedError), value.type()));
     }
 
+    /** Returns the value that {@code node} checks if it is a result of {@link #checkError}, and otherwise null. */
+    public static @Nullable Expression findCheckedValue(Expression node) {
+        return node instanceof Expression.Case choice
+                        && choice.otherwise() instanceof Expression.Call call
+                        && call.function().equals(RAISE_FUNCTION)
+                ? choice.results().getFirst()
+                : null;
+    }
+
     public static Bytes encodeError(SqlError error) {
         return Bytes.wrap(ERROR_CODEC.encode(error));
     }

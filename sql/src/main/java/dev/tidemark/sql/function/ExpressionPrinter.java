@@ -6,6 +6,7 @@ import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.UserNames;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import dev.tidemark.sql.value.ValueFormats;
@@ -45,6 +46,9 @@ public final class ExpressionPrinter {
             case Expression.Column column -> columnNames.apply(column.index());
             case Expression.Constant constant -> printConstant(constant);
             case Expression.Parameter parameter -> "$" + (parameter.index() + 1);
+            case Expression.Call call when call.equals(UserNames.CURRENT) -> "CURRENT_USER";
+            case Expression.Call call when call.equals(UserNames.SESSION) -> "SESSION_USER";
+            case Expression.Case choice when choice.equals(UserNames.AMBIGUOUS) -> "SESSION_USER";
             case Expression.Call call -> printCall(call);
             case Expression.Comparison comparison ->
                 joinOperands(OperatorResolver.getSymbol(comparison.operator()), Expressions.getChildren(node));

@@ -10,6 +10,7 @@ import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.UserNames;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.List;
 import java.util.Set;
@@ -62,9 +63,8 @@ final class SpecialForms {
             case "localtimestamp" -> Casts.createCast(Intrinsics.NOW, SqlType.TIMESTAMP, CastContext.EXPLICIT);
             case "localtime" -> Casts.createCast(Intrinsics.NOW, SqlType.of(TypeKind.TIME), CastContext.EXPLICIT);
             case "current_date" -> Casts.createCast(Intrinsics.NOW, SqlType.DATE, CastContext.EXPLICIT);
-            case "current_user", "current_role", "user" ->
-                Intrinsics.createRelabeling(Intrinsics.createSetting("tidemark.current_user"), NAME);
-            case "session_user" -> Intrinsics.createRelabeling(Intrinsics.createSetting("session_authorization"), NAME);
+            case "current_user", "current_role", "user" -> Intrinsics.createRelabeling(UserNames.CURRENT, NAME);
+            case "session_user" -> Intrinsics.createRelabeling(UserNames.SESSION, NAME);
             case "pg_backend_pid" ->
                 Casts.createCast(Intrinsics.createSetting("tidemark.backend_pid"), SqlType.INT4, CastContext.EXPLICIT);
             default -> null;

@@ -118,6 +118,15 @@ public final class WindowFunctions {
                 Long tileCount = (Long) getField(0, field).get(0);
                 yield index -> findTile(index, tileCount);
             }
+            case "ntile#2" -> {
+                // As in PostgreSQL, the first tile starts at the first row whose argument is not NULL.
+                int start = IntStream.range(0, rowCount)
+                        .filter(index -> getField(index, field).get(0) != null)
+                        .findFirst()
+                        .orElse(0);
+                Long tileCount = (Long) getField(start, field).get(0);
+                yield index -> index < start ? null : findTile(index - start, tileCount);
+            }
             case "lag" -> index -> findNeighborValue(index, -1, field);
             case "lead" -> index -> findNeighborValue(index, 1, field);
             default -> evaluateOverFrames(Splitter.on(' ').splitToList(name), decodeColumns(field));
@@ -159,6 +168,10 @@ public final class WindowFunctions {
                 yield index -> counts[ends[index]] - counts[starts[index]];
             }
             case "sum" -> aggregation.apply(WindowFunctions::addNumbers);
+            case "sum#2" -> {
+                FrameSums sums = new FrameSums(values);
+                yield index -> sums.sumRange(starts[index], ends[index]);
+            }
             case "min" -> aggregation.apply(BinaryOperator.minBy(Values::compare));
             case "max" -> aggregation.apply(BinaryOperator.maxBy(Values::compare));
             case "array_agg", "string_agg" ->

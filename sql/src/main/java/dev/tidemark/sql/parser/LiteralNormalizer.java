@@ -26,6 +26,8 @@ public final class LiteralNormalizer {
     private static final Set<Integer> INTERVAL_UNITS =
             Set.of(SqlLexer.YEAR, SqlLexer.MONTH, SqlLexer.DAY, SqlLexer.HOUR, SqlLexer.MINUTE, SqlLexer.SECOND);
 
+    private static final Set<String> GROUPING_SET_WORDS = Set.of("rollup", "cube", "sets");
+
     private LiteralNormalizer() {}
 
     /**
@@ -60,7 +62,7 @@ public final class LiteralNormalizer {
 
     private static @Nullable Normalized replaceLiterals(List<Token> tokens) {
         BitSet replaceable = findReplaceableLiterals(tokens);
-        if (replaceable.isEmpty() || replaceable.cardinality() > MAX_LITERAL_COUNT || mayGroupByRepeatedCall(tokens)) {
+        if (replaceable.isEmpty() || replaceable.cardinality() > MAX_LITERAL_COUNT || mayRepeatKey(tokens)) {
             return null;
         }
         StringBuilder text = new StringBuilder();
@@ -97,13 +99,19 @@ public final class LiteralNormalizer {
                 Tokens.getSourceText(tokens.getFirst(), tokens.getLast()), text.toString(), types, values);
     }
 
-    /** A copy of a set-returning call that is a group key stands for that key. With other parameters it would multiply the groups. */
-    private static boolean mayGroupByRepeatedCall(List<Token> tokens) {
-        return tokens.stream().anyMatch(token -> token.getType() == SqlLexer.GROUP)
-                && tokens.stream()
-                                .filter(token -> Functions.isSetReturning(Ascii.toLowerCase(token.getText())))
-                                .count()
-                        > 1;
+    /**
+     * A copy of a group key stands for that key, also if GROUP BY names it by its position. With other parameters, that of a set-returning
+     * call would multiply the groups, and that of a key of a grouping set would be computed from the other keys.
+     */
+    private static boolean mayRepeatKey(List<Token> tokens) {
+        if (tokens.stream().noneMatch(token -> token.getType() == SqlLexer.GROUP)) {
+            return false;
+        }
+        List<String> words = tokens.stream()
+                .map(token -> Ascii.toLowerCase(token.getText()).replace("\"", ""))
+                .toList();
+        return words.stream().anyMatch(GROUPING_SET_WORDS::contains)
+                || words.stream().filter(Functions::isSetReturning).count() > 1;
     }
 
     /** Returns the indexes of the tokens to replace. */

@@ -51,6 +51,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "last-values.sql, false",
         "last-values.sql, true",
         "windows.sql, false",
+        "repeated-keys.sql, false",
+        "repeated-keys.sql, true",
         "padding.sql, false",
         "padding.sql, true",
         "expressions.sql, false",

@@ -5,8 +5,10 @@ import com.google.common.base.CharMatcher;
 import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.DeferredErrors;
+import dev.tidemark.sql.expression.Entropy;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.UserNames;
 import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
@@ -43,10 +45,23 @@ final class PlannerFixes {
 
     static boolean mayAffectView(ViewDefinition view) {
         PlannerFixes fixes = new PlannerFixes(view);
-        return !Plans.readsTables(view.plan())
-                || fixes.hasOperator(Plan.SystemScan.class::isInstance)
-                || fixes.mayNeedFixOfRelease4()
-                || (view.namedColumns() == null && fixes.mayNeedFixOfRelease3());
+        // A plan reads the columns of a system relation by their positions, which any release may change.
+        return fixes.hasOperator(Plan.SystemScan.class::isInstance)
+                || (view.plannerVersion() < 2 && fixes.mayNeedFixOfRelease6())
+                || (view.plannerVersion() < 1
+                        && (!Plans.readsTables(view.plan())
+                                || fixes.mayNeedFixOfRelease4()
+                                || (view.namedColumns() == null && fixes.mayNeedFixOfRelease3())));
+    }
+
+    /** Covers release 0.6.0: grouping sets, repeated volatile keys, window frames, and the {@code current_user} of release 0.4.0. */
+    private boolean mayNeedFixOfRelease6() {
+        return hasName("rollup|cube|grouping")
+                || (hasName("over|within|order|group") && hasExpression(node -> Entropy.match(node) != null))
+                || (hasName("over") && (hasName("ntile") || hasType(TypeKind.FLOAT8)))
+                || (view.creation() == null
+                        && hasName("current_user|current_role|user")
+                        && hasExpression(UserNames.SESSION::equals));
     }
 
     /** Covers release 0.4.0. The fix of a function matters because a plan holds its results for constant arguments. */

@@ -25,12 +25,16 @@ import java.util.TreeSet;
 /**
  * Upgrades the {@linkplain ViewDefinition#isOutdated outdated} views of a catalog. A view with a {@link ViewCreation} is planned again. Of an older one, only the stored plan says for
  * certain what it means, so it keeps that plan unless {@link PlannerFixes} may affect it, or a view that it reads has changed. A materialized view
- * gets storage with new ids, which is built like that of a new view, so no stored row of it is read again.
+ * gets storage with new ids, which is built like that of a new view, so no stored row of it is read again. A view of release 0.4.0 or later that
+ * no fix affects, and whose inputs stay as they are, stays as it is too.
  */
 public final class ViewUpgrade {
     private final Catalog original;
     private final SystemCatalog systemCatalog;
     private final Map<Integer, ViewDefinition> views;
+    private final int plannerVersion;
+    private final Set<Integer> visitedViewIds = new HashSet<>();
+    private final Set<Integer> replacedViewIds = new HashSet<>();
     private final Set<Integer> changedViewIds = new HashSet<>();
 
     /** The replacement of each fragment of the views that have not changed. */
@@ -43,16 +47,16 @@ public final class ViewUpgrade {
         this.systemCatalog = systemCatalog;
         views = new TreeMap<>(original.views());
         nextId = original.nextId();
+        plannerVersion = ViewDefinition.getPlannerVersion(original);
     }
 
     /** Returns {@code catalog} with current views. A view that cannot be planned has a {@link ViewDefinition#planningError} in it. */
     public static Catalog upgradeViews(Catalog catalog, SystemCatalog systemCatalog) {
-        if (catalog.views().values().stream().noneMatch(ViewDefinition::isOutdated)) {
-            return catalog;
-        }
         ViewUpgrade upgrade = new ViewUpgrade(catalog, systemCatalog);
         new TreeSet<>(catalog.views().keySet()).forEach(upgrade::upgradeView);
-        return MaterializedViews.reconcileStorage(upgrade.buildCatalog(), StatementContext.EMPTY);
+        return upgrade.replacedViewIds.isEmpty()
+                ? catalog
+                : MaterializedViews.reconcileStorage(upgrade.buildCatalog(), StatementContext.EMPTY);
     }
 
     private Catalog buildCatalog() {
@@ -61,12 +65,20 @@ public final class ViewUpgrade {
 
     /** A replaced view may read one with a greater id, so those that it reads come first. */
     private void upgradeView(int id) {
-        if (!(views.get(id) instanceof ViewDefinition stored) || !stored.isOutdated()) {
+        if (!(views.get(id) instanceof ViewDefinition stored) || !visitedViewIds.add(id)) {
             return;
         }
         stored.dependencyIds().forEach(this::upgradeView);
-        ViewDefinition view = planView(stored);
+        if (!needsUpgrade(stored)) {
+            // A view that is upgraded may read these.
+            stored.listFragments()
+                    .forEach(fragment -> newFragmentIds.put(
+                            fragment.table().id(), fragment.table().id()));
+            return;
+        }
+        ViewDefinition view = planView(stored).withPlannerVersion(plannerVersion);
         views.put(id, view);
+        replacedViewIds.add(id);
         List<Integer> storedIds = listFragmentIds(stored);
         List<Integer> newIds = listFragmentIds(view);
         if (view.planningError() != null || storedIds.size() != newIds.size()) {
@@ -74,6 +86,14 @@ public final class ViewUpgrade {
         } else if (!changedViewIds.contains(id)) {
             Streams.forEachPair(storedIds.stream(), newIds.stream(), newFragmentIds::put);
         }
+    }
+
+    /** A view that an earlier upgrade could not plan has lost its plan, and with it the evidence of its meaning. */
+    private boolean needsUpgrade(ViewDefinition view) {
+        return view.planningError() == null
+                && (view.plannerVersion() == 0
+                        || !Collections.disjoint(view.dependencyIds(), replacedViewIds)
+                        || (view.plannerVersion() < plannerVersion && PlannerFixes.mayAffectView(view)));
     }
 
     private ViewDefinition planView(ViewDefinition outdated) {
@@ -85,11 +105,12 @@ public final class ViewUpgrade {
                         ViewRebinder.rebindView(
                                 outdated, outdated.id(), creation, buildCatalog(), systemCatalog, () -> nextId++));
             }
-            ViewDefinition stored = outdated.withQueryText(StatementParser.castNegatedLiterals(outdated.queryText()));
+            ViewDefinition stored = outdated.plannerVersion() == 0
+                    ? outdated.withQueryText(StatementParser.castNegatedLiterals(outdated.queryText()))
+                    : outdated;
             boolean readsChangedView = !Collections.disjoint(stored.dependencyIds(), changedViewIds);
             if (!readsChangedView && !PlannerFixes.mayAffectView(stored)) {
-                return MaterializedViews.replaceStorage(stored, buildCatalog(), () -> nextId++, newFragmentIds)
-                        .markUpgraded(null);
+                return MaterializedViews.replaceStorage(stored, buildCatalog(), () -> nextId++, newFragmentIds);
             }
             ViewReplanner.Candidate replanned = new ViewReplanner(stored, buildCatalog(), systemCatalog).replanView();
             if (readsChangedView || !replanned.isExact()) {

@@ -1,4 +1,4 @@
-package dev.tidemark.dataflow.source;
+package dev.tidemark.sql.value;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;

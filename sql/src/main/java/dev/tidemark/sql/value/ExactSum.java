@@ -1,4 +1,4 @@
-package dev.tidemark.dataflow.source;
+package dev.tidemark.sql.value;
 
 import dev.tidemark.core.Interval;
 import dev.tidemark.core.Row;
@@ -81,7 +81,7 @@ public final class ExactSum {
     }
 
     /** Counts the state and the message of {@code error}. */
-    void addError(SqlError error, long diff) {
+    public void addError(SqlError error, long diff) {
         getComponent(Row.of(error.state().name(), error.message())).add(1, diff);
     }
 
