@@ -2,6 +2,7 @@ package dev.tidemark.core;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,6 +35,11 @@ public final class ByteReader {
 
     public int getPosition() {
         return position;
+    }
+
+    /** Returns a view of the bytes that were read since {@link #getPosition} returned {@code startPosition}. */
+    public ByteBuffer wrapBytesSince(int startPosition) {
+        return ByteBuffer.wrap(array, startPosition, position - startPosition);
     }
 
     /** Returns the next byte as a value from 0 to 255. */

@@ -5,6 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable byte buffer. Not thread-safe. */
 public final class ByteWriter {
@@ -13,12 +15,49 @@ public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_RETAINED_BYTES = 256 << 10;
     private static final int TRAILING_BYTES = 16 << 10;
+    private static final int COUNTING_BUFFER_BYTES = 1 << 10;
 
     private byte[] array;
     private int length;
 
+    /** Present if the writer only counts its bytes. */
+    private @Nullable Counter counter;
+
+    private static final class Counter {
+        final long maxBytes;
+        long discardedBytes;
+
+        Counter(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+    }
+
+    private static final class CountExceededException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        CountExceededException() {
+            super(null, null, false, false);
+        }
+    }
+
     public ByteWriter(int initialCapacity) {
         array = new byte[initialCapacity];
+    }
+
+    /**
+     * Returns how many bytes {@code encoder} writes, without keeping them. It may stop {@code encoder} early once that has written more
+     * than {@code maxBytes}. {@code encoder} must only append.
+     */
+    public static long countBytes(Consumer<ByteWriter> encoder, long maxBytes) {
+        ByteWriter writer = new ByteWriter(COUNTING_BUFFER_BYTES);
+        Counter counter = new Counter(maxBytes);
+        writer.counter = counter;
+        try {
+            encoder.accept(writer);
+            return counter.discardedBytes + writer.length;
+        } catch (CountExceededException _) {
+            return counter.discardedBytes;
+        }
     }
 
     public void writeByte(int value) {
@@ -114,6 +153,19 @@ public final class ByteWriter {
 
     /** Makes room for {@code count} more bytes. */
     public void reserveBytes(int count) {
+        if (count > array.length - length) {
+            makeRoom(count);
+        }
+    }
+
+    private void makeRoom(int count) {
+        if (counter != null) {
+            counter.discardedBytes += length;
+            length = 0;
+            if (counter.discardedBytes > counter.maxBytes) {
+                throw new CountExceededException();
+            }
+        }
         if (count > array.length - length) {
             array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
         }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of the log. Any thread may call any method, and none blocks. */
 public interface ReplicatedLog {
+    /** Leaves room in a transport frame for the other entries of a request. */
+    int MAX_ENTRY_BYTES = 192 << 20;
+
     /**
      * Appends {@code entry} if this replica leads {@code term} and the entry continues the chain. Calls from one thread
      * are appended in order, and several may be in flight.

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataVersion the last {@link ControlRecord.DataUpgraded}. Later upgrades raise {@link Catalog#clusterVersion} instead.
  * @param advisoryLocks by session id, the last record of each session that holds any
  * @param feed null while there is no slot
+ * @param discardedCounters stands for the entries that were removed from {@code sequences}; null while there are none
  */
 public record ClusterState(
         long lastTimestamp,
@@ -61,7 +62,8 @@ public record ClusterState(
         long outcomeGapTimestamp,
         long acceptedGapTimestamp,
         @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks,
-        @Since(ClusterVersion.V0_5) @Nullable FeedState feed) {
+        @Since(ClusterVersion.V0_5) @Nullable FeedState feed,
+        @Since(ClusterVersion.V0_6) @Nullable DiscardedCounters discardedCounters) {
     public ClusterState {
         advisoryLocks = Objects.requireNonNullElse(advisoryLocks, Map.of());
     }
@@ -84,6 +86,7 @@ public record ClusterState(
             0,
             0,
             Map.of(),
+            null,
             null);
 
     private static final int FORMAT_VERSION = 1;
@@ -146,6 +149,20 @@ public record ClusterState(
         return Objects.requireNonNullElse(feed, FeedState.EMPTY);
     }
 
+    /** Returns the oldest timestamp that a statement or a slot may read. */
+    long getOldestReadableTimestamp() {
+        return Math.min(since, getFeed().getOldestTimestamp());
+    }
+
+    /** Returns a number that is at least that of the reserved values of the counter {@code counterId}. It never decreases. */
+    public long getAllocatedCount(int counterId) {
+        return getDiscardedCounters().getAllocatedCount(sequences, counterId);
+    }
+
+    private DiscardedCounters getDiscardedCounters() {
+        return Objects.requireNonNullElse(discardedCounters, DiscardedCounters.NONE);
+    }
+
     public OutcomeHorizon getOutcomeHorizon() {
         return new OutcomeHorizon(
                 purgeTimestamp,
@@ -198,6 +215,7 @@ public record ClusterState(
         private long acceptedGapTimestamp = acceptedGapTimestamp();
         private Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks = advisoryLocks();
         private FeedState feed = getFeed();
+        private DiscardedCounters discardedCounters = getDiscardedCounters();
 
         Builder(long timestamp) {
             this.timestamp = timestamp;
@@ -209,6 +227,11 @@ public record ClusterState(
                     catalog = newCatalog.withClusterVersion(
                             Math.max(catalog.clusterVersion(), newCatalog.clusterVersion()));
                     feed = feed.applyCatalog(catalog, writtenTables, timestamp);
+                    // A restore logs its counters before the catalog that uses them.
+                    if (catalog.hasReached(ClusterVersion.V0_6) && !catalog.isRestoring()) {
+                        sequences = new TreeMap<>(sequences);
+                        discardedCounters = discardedCounters.discardUnusedCounters(sequences, catalog);
+                    }
                 }
                 case ControlRecord.SlotChanged(SlotChange change) -> feed = feed.applyChange(change, catalog);
                 case ControlRecord.TopologyChanged(Topology newTopology) -> topology = newTopology;
@@ -286,7 +309,8 @@ public record ClusterState(
                     outcomeGapTimestamp,
                     acceptedGapTimestamp,
                     advisoryLocks,
-                    feed.slots().isEmpty() ? null : feed);
+                    feed.slots().isEmpty() ? null : feed,
+                    discardedCounters.equals(DiscardedCounters.NONE) ? null : discardedCounters);
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /** Serves {@link SlotProtocol}, and invalidates the slots that cannot go on. The controller's thread calls it, and only while it leads. */
 final class SlotController {
-    /** Bounds what slots that have fallen behind add to the cluster state and to the catalog. */
+    /** Bounds the definitions and names that slots retain. {@code StateLimits} bounds the bytes of those definitions. */
     static final int MAX_RETAINED_DEFINITION_COUNT = 10_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlotController.class);
@@ -118,8 +119,6 @@ final class SlotController {
         if (valid.isEmpty() || !invalidation.isDone()) {
             return;
         }
-        Slot oldest = Collections.min(
-                valid, Comparator.comparingLong(slot -> slot.restart().timestamp()));
         Slot largest = Collections.max(valid, Comparator.comparingLong(slot -> disks.getHeldBytes(slot.name())));
         if (Iterables.find(valid, this::precedesOverride, null) instanceof Slot overridden) {
             invalidateSlot(overridden, Slot.Invalidation.FORCE_REJOIN);
@@ -127,7 +126,7 @@ final class SlotController {
             invalidateSlot(largest, Slot.Invalidation.SIZE_LIMIT);
         } else if (state.getFeed().countRetainedDefinitions(state.catalog(), state.since())
                 > MAX_RETAINED_DEFINITION_COUNT) {
-            invalidateSlot(oldest, Slot.Invalidation.SCHEMA_LIMIT);
+            invalidateSlot(Objects.requireNonNull(state.getFeed().findOldestSlot()), Slot.Invalidation.SCHEMA_LIMIT);
         }
     }
 

@@ -5,6 +5,9 @@ import java.util.OptionalLong;
 
 /** The id of a client's session ends with the timestamp at which it started, which tells whether its outcomes can have expired. */
 public final class SessionIds {
+    /** No gateway issues a longer id. It bounds the bytes of the fences in the cluster state. */
+    public static final int MAX_ID_LENGTH = 64;
+
     private static final char SEPARATOR = '.';
     private static final String POOLED_PREFIX = "pooled-";
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests for advisory locks. The locks are in the log, so a new sequencer starts with them; their leases and waits are in the
- * {@link LockTable}, with those of rows. A session loses a lock only by its own request, or by the record that fences it. Not thread-safe.
+ * {@link LockTable}, with those of rows. A lock passes to another session only after a record has removed it from the cluster state. Not thread-safe.
  */
 final class AdvisoryLockManager {
     /** No table has this id. */
@@ -72,7 +72,10 @@ final class AdvisoryLockManager {
                 entryWriter.getState().advisoryLocks().values()) {
             Session session = openSession(record.sessionId(), nowMicros);
             session.lastRequestNumber = record.requestNumber();
-            replaceLocks(session, record.locks());
+            // Release 0.5.0 gave the locks of such a session to others without a record.
+            if (!revokeIfFenced(session)) {
+                replaceLocks(session, record.locks());
+            }
         }
     }
 
@@ -88,8 +91,7 @@ final class AdvisoryLockManager {
     SequencerResponse tryHoldLocks(Waiter waiter, long nowMicros) {
         LockRequest.HoldAdvisoryLocks request = waiter.request();
         Session session = openSession(request.sessionId(), nowMicros);
-        if (entryWriter.getState().isSessionFenced(session.id)) {
-            replaceLocks(session, List.of());
+        if (revokeIfFenced(session)) {
             return new SequencerResponse.Refused(AdvisoryLockHolder.LOCKS_REVOKED);
         }
         if (lockCount - session.locks.size() + request.locks().size() > MAX_LOCK_COUNT) {
@@ -123,9 +125,7 @@ final class AdvisoryLockManager {
     List<String> renewSessions(List<String> sessionIds, long nowMicros) {
         List<String> fencedIds = new ArrayList<>();
         for (String sessionId : sessionIds) {
-            Session session = openSession(sessionId, nowMicros);
-            if (entryWriter.getState().isSessionFenced(sessionId)) {
-                replaceLocks(session, List.of());
+            if (revokeIfFenced(openSession(sessionId, nowMicros))) {
                 fencedIds.add(sessionId);
             }
         }
@@ -152,9 +152,26 @@ final class AdvisoryLockManager {
 
     /** Returns whether the locks of {@code holder} have been revoked, or it has changed them after sending its commit request. */
     boolean hasLostLocks(AdvisoryLockHolder holder) {
+        if (entryWriter.getState().isSessionFenced(holder.sessionId())) {
+            return true;
+        }
         ControlRecord.AdvisoryLocksChanged current =
                 entryWriter.getState().advisoryLocks().get(holder.sessionId());
         return current == null || current.requestNumber() > holder.requestNumber();
+    }
+
+    /** Returns whether {@code session} is fenced. The eviction of a later session's fence does that without removing its locks from the state. */
+    private boolean revokeIfFenced(Session session) {
+        if (!entryWriter.getState().isSessionFenced(session.id)) {
+            return false;
+        }
+        if (entryWriter.getState().advisoryLocks().containsKey(session.id)) {
+            entryWriter.takeTimestamp();
+            entryWriter.appendControl(
+                    new ControlRecord.AdvisoryLocksChanged(session.id, session.lastRequestNumber, List.of()));
+        }
+        replaceLocks(session, List.of());
+        return true;
     }
 
     private Session openSession(String sessionId, long nowMicros) {

@@ -13,21 +13,28 @@ import dev.tidemark.commit.protocol.CommitRequest.TransactionEnd;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.slot.FeedState;
+import dev.tidemark.commit.slot.Slot;
+import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sequencer's picture of the log: the cluster state and the tail as they will be once its entries commit, and those
  * entries. Every write goes through this class, which keeps the three consistent.
  */
 final class EntryWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntryWriter.class);
+
     /** An entry ends after the request that takes it past this size. */
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
@@ -40,6 +47,7 @@ final class EntryWriter {
     private final BatchBuilder builder;
     private final Tail tail;
     private final Queue<Batch> finishedBatches = new ArrayDeque<>();
+    private final FeedSizeLimit feedSizeLimit = new FeedSizeLimit();
     private ClusterState state;
     private boolean mustEndEntry;
 
@@ -47,6 +55,10 @@ final class EntryWriter {
         this.state = state;
         this.builder = builder;
         this.tail = tail;
+        // Release 0.5.0 had no such limit.
+        if (invalidateExcessSlots()) {
+            appendHolds();
+        }
     }
 
     ClusterState getState() {
@@ -81,14 +93,52 @@ final class EntryWriter {
             tail.assignTables(catalog, getLastTimestamp());
         }
         FeedState feed = state.getFeed();
-        state = state.applyRecords(getLastTimestamp(), List.of(record));
-        builder.addControl(record);
+        applyRecord(record);
         if (!state.getFeed().equals(feed)) {
-            builder.addControl(new ControlRecord.HistoryHeld(state.getFeed().computeHolds()));
+            if (record instanceof ControlRecord.CatalogChanged
+                    || (record instanceof ControlRecord.SlotChanged(SlotChange change)
+                            && change.step() instanceof SlotChange.Create)) {
+                invalidateExcessSlots();
+            }
+            appendHolds();
         }
         // These records take effect at the last timestamp of their entry.
         mustEndEntry |=
                 record instanceof ControlRecord.CatalogChanged || record instanceof ControlRecord.StageCommitted;
+    }
+
+    private void applyRecord(ControlRecord record) {
+        state = state.applyRecords(getLastTimestamp(), List.of(record));
+        builder.addControl(record);
+    }
+
+    private void appendHolds() {
+        builder.addControl(new ControlRecord.HistoryHeld(state.getFeed().computeHolds()));
+    }
+
+    /** Invalidates the oldest slots until the definitions that the others need fit, and returns whether there were any. */
+    private boolean invalidateExcessSlots() {
+        boolean hasInvalidated = false;
+        while (feedSizeLimit.isExceeded(state.getFeed()) && state.getFeed().findOldestSlot() instanceof Slot slot) {
+            LOGGER.warn("invalidating replication slot {}, whose table definitions exceed their limit", slot.name());
+            applyRecord(new ControlRecord.SlotChanged(
+                    new SlotChange(slot.name(), slot.id(), new SlotChange.Invalidate(Slot.Invalidation.SCHEMA_LIMIT))));
+            hasInvalidated = true;
+        }
+        return hasInvalidated;
+    }
+
+    /**
+     * Removes the retired names, which replicas derive, and the publications' entries of the tables that earlier changes have dropped. The
+     * feed needs those of the tables that {@code newCatalog} drops.
+     */
+    private Catalog normalizeCatalog(Catalog newCatalog) {
+        return newCatalog
+                .withRetiredNames(Map.of())
+                .withPublications(newCatalog
+                        .getPublications()
+                        .retainTables(tableId -> newCatalog.tables().containsKey(tableId)
+                                || state.catalog().tables().containsKey(tableId)));
     }
 
     /** The tail holds rows as they were written, and a transaction can have a snapshot from before DDL that it has planned with. */
@@ -171,7 +221,7 @@ final class EntryWriter {
             commitStage(stage, timestamps.size() > 1 ? timestamps.getFirst() : null, result.corrections());
         }
         if (result.error() == null && request.newCatalog() != null) {
-            appendControl(new ControlRecord.CatalogChanged(request.newCatalog(), request.writtenTables()));
+            appendControl(new ControlRecord.CatalogChanged(normalizeCatalog(request.newCatalog()), request.writtenTables()));
         }
         return timestamps;
     }

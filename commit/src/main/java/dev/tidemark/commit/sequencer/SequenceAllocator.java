@@ -6,7 +6,7 @@ import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.log.LeaderClient;
 import dev.tidemark.transport.Empty;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +33,12 @@ public final class SequenceAllocator {
     /** A reservation that is used within this time is followed by one of twice the size. */
     private static final long BUSY_RESERVATION_MICROS = 250_000;
 
+    /** Beyond this, the least recently used counter, which has normally been dropped, skips its reserved values. */
+    private static final int MAX_COUNTER_COUNT = 65_536;
+
     private final Function<SequencerRequest, CompletableFuture<SequencerResponse>> sequencer;
     private final SequencerClock clock;
-    private final Map<Integer, Counter> counters = new HashMap<>();
+    private final LinkedHashMap<Integer, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
     private boolean isClosed;
 
     /** The reserved values of one sequence: from {@code nextValue} up to {@code endValue}, exclusive. */
@@ -75,6 +78,9 @@ public final class SequenceAllocator {
             return CompletableFuture.failedFuture(LeaderClient.createNotLeaderError());
         }
         Counter counter = counters.computeIfAbsent(sequenceId, _ -> new Counter());
+        if (counters.size() > MAX_COUNTER_COUNT) {
+            counters.pollFirstEntry();
+        }
         if (counter.endValue - counter.nextValue < count) {
             return reserveValues(sequenceId, counter, count).thenCompose(_ -> allocateRange(sequenceId, count));
         }

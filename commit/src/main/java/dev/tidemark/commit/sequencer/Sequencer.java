@@ -3,12 +3,14 @@ package dev.tidemark.commit.sequencer;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.cluster.StateLimits;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.SessionIds;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
@@ -426,7 +428,10 @@ public final class Sequencer {
 
     /** Returns whether it has appended the commit. {@code target} is the part of the tail that lacks its changes, if any. */
     private boolean appendUnlessDeferred(PendingCommit pending, FoldEvaluator.Result result, @Nullable Tail target) {
-        if (disks.checkCommit(pending.request(), result.effects()) instanceof SequencerResponse refusal) {
+        if (StateLimits.findRefusal(entryWriter.getState(), pending.request(), result.effects())
+                instanceof SqlError error) {
+            scheduler.sendResponse(pending, new SequencerResponse.Refused(error));
+        } else if (disks.checkCommit(pending.request(), result.effects()) instanceof SequencerResponse refusal) {
             scheduler.sendResponse(pending, refusal);
         } else if (!scheduler.tryDefer(pending, new ProposedChanges(pending.request(), result.effects()))) {
             scheduler.sendResponse(pending, appendCommit(pending.request(), result, target));
@@ -524,7 +529,7 @@ public final class Sequencer {
     }
 
     private SequencerResponse allocateSequence(SequencerRequest.AllocateSequence request) {
-        long allocatedCount = entryWriter.getState().sequences().getOrDefault(request.sequenceId(), 0L);
+        long allocatedCount = entryWriter.getState().getAllocatedCount(request.sequenceId());
         entryWriter.appendControl(
                 new ControlRecord.SequenceAdvanced(request.sequenceId(), allocatedCount + request.count()));
         return new Done(entryWriter.takeTimestamp(), allocatedCount + 1);
@@ -535,6 +540,12 @@ public final class Sequencer {
             long timestamp = entryWriter.takeTimestamp();
             entryWriter.appendControl(new ControlRecord.SlotChanged(change.withTimestamp(timestamp)));
             return new Done(timestamp, 0);
+        }
+        if (record instanceof ControlRecord.SessionFenced(String sessionId)
+                && sessionId.length() > SessionIds.MAX_ID_LENGTH) {
+            return createRefusal(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a session id has at most " + SessionIds.MAX_ID_LENGTH + " characters");
         }
         if (record instanceof ControlRecord.StageDropped(long droppedStageId)) {
             scheduler.removeStage(droppedStageId);

@@ -8,6 +8,7 @@ import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,11 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
     public static final FeedState EMPTY = new FeedState(Map.of(), Map.of());
 
     /** Describes the changes from {@code timestamp} on. {@code table} is null once the table is dropped or in no publication. */
-    public record TableVersion(long timestamp, @Nullable PublishedTable table) {}
+    public record TableVersion(long timestamp, @Nullable PublishedTable table) {
+        public TableVersion {
+            table = table == null ? null : table.internColumns();
+        }
+    }
 
     /** Returns the state after {@code change}, which meets {@code catalog}. */
     public FeedState applyChange(SlotChange change, Catalog catalog) {
@@ -112,6 +117,13 @@ public record FeedState(Map<String, Slot> slots, Map<Integer, List<TableVersion>
     /** Returns the oldest timestamp that a slot may read, or {@link Long#MAX_VALUE}. */
     public long getOldestTimestamp() {
         return listValidSlots().mapToLong(slot -> slot.restart().timestamp()).reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Returns the valid slot that is furthest behind, or null if there is none. */
+    public @Nullable Slot findOldestSlot() {
+        return listValidSlots()
+                .min(Comparator.comparingLong(slot -> slot.restart().timestamp()))
+                .orElse(null);
     }
 
     /** Returns how many former definitions and names the cluster state keeps only for the slots. */

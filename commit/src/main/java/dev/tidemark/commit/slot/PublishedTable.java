@@ -1,6 +1,11 @@
 package dev.tidemark.commit.slot;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.tidemark.core.codec.Codec;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
@@ -43,6 +48,11 @@ public record PublishedTable(
         boolean hasCopiedRows,
         @Since(ClusterVersion.V0_6) List<List<Expression>> uniqueKeys,
         @Since(ClusterVersion.V0_6) List<PublishedTable> statementTables) {
+    private static final Codec<PublishedColumn> COLUMN_CODEC = Codec.of(PublishedColumn.class);
+
+    /** The key is a hash of the encoding, because equal types and values may print differently. */
+    private static final Map<HashCode, PublishedColumn> COLUMNS_BY_HASH = new MapMaker().weakValues().makeMap();
+
     public PublishedTable {
         uniqueKeys = Objects.requireNonNullElse(uniqueKeys, List.of());
         statementTables = Objects.requireNonNullElse(statementTables, List.of());
@@ -120,6 +130,13 @@ public record PublishedTable(
             commonKeys.retainAll(version.uniqueKeys);
         }
         return last.createCopy(last.addedKey, last.operationsByPublication, false, commonKeys, List.of());
+    }
+
+    /** Returns an equal table that shares its columns with other versions. */
+    PublishedTable internColumns() {
+        List<PublishedColumn> shared = List.copyOf(Lists.transform(columns, column -> COLUMNS_BY_HASH.computeIfAbsent(
+                Hashing.sha256().hashBytes(COLUMN_CODEC.encode(column)), _ -> column)));
+        return new PublishedTable(id, name, shared, hasFullIdentity, addedKey, operationsByPublication, hasCopiedRows, uniqueKeys, statementTables);
     }
 
     public PublishedTable withCopiedRows() {

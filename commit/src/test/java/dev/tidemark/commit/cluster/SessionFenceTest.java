@@ -3,40 +3,13 @@ package dev.tidemark.commit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.ControlRecord;
-import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.SessionIds;
-import dev.tidemark.sql.catalog.Catalog;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SessionFenceTest {
     @Test
     void evictedFenceStillStopsItsSession() {
-        Set<String> sessionIds = new LinkedHashSet<>();
-        for (int index = 0; index < ClusterState.MAX_FENCED_SESSION_COUNT; index++) {
-            sessionIds.add(SessionIds.createId("session", 100 + index));
-        }
-        ClusterState full = new ClusterState(
-                1_000_000,
-                Catalog.INITIAL,
-                Topology.UNINITIALIZED,
-                0,
-                0,
-                Map.of(),
-                Map.of(),
-                sessionIds,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                Map.of(),
-                null);
+        ClusterState full = TestStates.fillFences(ClusterState.INITIAL, 100);
         assertThat(full.isSessionFenced(SessionIds.createId("other", 100))).isFalse();
 
         ClusterState state = ClusterState.decode(

@@ -13,9 +13,11 @@ import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.AdvisoryLockHolder;
 import dev.tidemark.commit.protocol.CarriedReads;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.KeyCodec;
@@ -36,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A sequencer with a manual clock over one table {@code (id, amount)}, whose entries commit as soon as they are polled. */
@@ -62,6 +66,7 @@ final class SequencerFixture implements SequencerClock {
     private long nowMicros;
     private long wallMicros = 1;
     private long transactionCount;
+    private Consumer<ClusterState> stateListener = _ -> {};
 
     /** Returns a tail without shards that starts at timestamp 0. */
     static Tail createTail(long maxBytes) {
@@ -136,6 +141,25 @@ final class SequencerFixture implements SequencerClock {
         sequencer = createSequencer();
     }
 
+    /** Changes the leader after applying {@code change} to the state, as another release could have. */
+    void replaceState(UnaryOperator<ClusterState> change) {
+        state = change.apply(state);
+        changeLeader();
+    }
+
+    /** {@code listener} gets the state after each entry that has control records. */
+    void setStateListener(Consumer<ClusterState> listener) {
+        stateListener = listener;
+    }
+
+    SequencerResponse changeCatalog(Catalog catalog) {
+        RequestDraft draft = draftInsert(0)
+                .withoutChanges()
+                .withCatalogVersion(state.catalog().version());
+        draft.newCatalog = catalog.withVersion(state.catalog().version() + 1);
+        return draft.submit().join();
+    }
+
     /** Returns the response, or an incomplete future if the request is deferred. */
     CompletableFuture<SequencerResponse> submit(SequencerRequest request) {
         CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
@@ -164,6 +188,9 @@ final class SequencerFixture implements SequencerClock {
             entries.add(batch.assembleEntry());
             state = state.applyEntry(
                     batch.assembleEntry().lastTimestamp(), batch.assembleEntry().control());
+            if (batch.assembleEntry().control().getLength() > 0) {
+                stateListener.accept(state);
+            }
             batch.completeRequests(new AppendResult.Committed());
         }
     }
@@ -183,6 +210,7 @@ final class SequencerFixture implements SequencerClock {
         private CommitRequest.StageCommit stage;
         private CommitRequest.ReservationRequest reservation;
         private Catalog newCatalog;
+        private RowLocks locks;
 
         private RequestDraft(long rowId) {
             change = new RowChange(KeyCodec.encode(rowId), null, Row.of(rowId, 0L));
@@ -271,6 +299,11 @@ final class SequencerFixture implements SequencerClock {
             return this;
         }
 
+        RequestDraft withAdvisoryHolder(AdvisoryLockHolder holder) {
+            locks = new RowLocks(1, null, null, holder);
+            return this;
+        }
+
         RequestDraft withCatalogChange() {
             newCatalog = getState().catalog().withNextVersion();
             return withoutChanges();
@@ -305,7 +338,7 @@ final class SequencerFixture implements SequencerClock {
                     stage,
                     newCatalog,
                     reservation,
-                    null);
+                    locks);
         }
     }
 }

@@ -15,6 +15,11 @@ public interface Codec<T> {
         return writer.toByteArray();
     }
 
+    /** Returns the length of the encoding of {@code value}, or any number above {@code maxBytes} if it is longer than that. */
+    default long measureBytes(T value, long maxBytes) {
+        return ByteWriter.countBytes(writer -> write(writer, value), maxBytes);
+    }
+
     default T decode(byte[] encoded) {
         return read(new ByteReader(encoded));
     }

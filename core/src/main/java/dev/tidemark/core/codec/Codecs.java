@@ -54,6 +54,14 @@ final class Codecs {
         return codec;
     }
 
+    static DerivedCodec createInterningCodec(Type type) {
+        if (type instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
+            Type[] arguments = generic.getActualTypeArguments();
+            return new InterningCodec(new MapCodec(getCodec(arguments[0]), createInterningCodec(arguments[1])));
+        }
+        return new InterningCodec(getCodec(type));
+    }
+
     private static DerivedCodec createCodec(Class<?> type) {
         if (type.isRecord()) {
             return new RecordCodec(type);

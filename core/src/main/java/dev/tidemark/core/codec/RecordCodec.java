@@ -101,7 +101,9 @@ final class RecordCodec extends DerivedCodec {
         DerivedCodec[] codecs = componentCodecs;
         if (codecs == null) {
             codecs = Arrays.stream(components)
-                    .map(component -> Codecs.getCodec(component.getGenericType()))
+                    .map(component -> component.isAnnotationPresent(Interned.class)
+                            ? Codecs.createInterningCodec(component.getGenericType())
+                            : Codecs.getCodec(component.getGenericType()))
                     .toArray(DerivedCodec[]::new);
             componentCodecs = codecs;
         }

@@ -7,6 +7,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.TypeKind;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +58,18 @@ class CodecTest {
 
         @Tag(1)
         record Second() implements Ambiguous {}
+    }
+
+    @Test
+    void measuresTheEncodingAndStopsAboveTheLimit() {
+        Codec<ExtendedVersion> codec = Codec.of(ExtendedVersion.class);
+        for (int labelCount : List.of(0, 1, 500)) {
+            ExtendedVersion value =
+                    new ExtendedVersion("\u00e9".repeat(3_000), 7, true, Collections.nCopies(labelCount, "label"));
+            assertThat(codec.measureBytes(value, Long.MAX_VALUE)).isEqualTo(codec.encode(value).length);
+        }
+        ExtendedVersion terabyte = new ExtendedVersion("", 0, false, Collections.nCopies(1 << 20, "x".repeat(1 << 20)));
+        assertThat(codec.measureBytes(terabyte, 10 << 20)).isBetween((10L << 20) + 1, 12L << 20);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
 import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.cluster.StateLimits;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
 import dev.tidemark.commit.protocol.QueueHead;
@@ -215,6 +216,9 @@ final class CommitRound {
             List<PublishedTable> writtenTables = liveTransaction.getError() == null
                     ? liveTransaction.stageStatementChanges(newCatalog, evaluator::replanStatement)
                     : List.of();
+            if (newCatalog != null && liveTransaction.getError() == null) {
+                StateLimits.checkCatalog(liveTransaction.getCatalog(), newCatalog, writtenTables);
+            }
             CommitRequest request = RequestBuilder.build(
                     evaluator,
                     state.getArrivalTimestamp(),

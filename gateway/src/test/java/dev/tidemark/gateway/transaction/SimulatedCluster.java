@@ -463,6 +463,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private void commit(LogEntry entry) {
         store.apply(entry);
         applied.applyEntry(entry.lastTimestamp(), entry.control());
+        if (entry.control().getLength() > 0) {
+            // Any replica may load this state from its snapshot, and lead.
+            AppliedState.decode(applied.encode())
+                    .createSequencer(0, Sequencer.Resources.createSerial(0), this, metrics);
+        }
         logDigest = 31 * logDigest + entry.sections().hashCode();
     }
 

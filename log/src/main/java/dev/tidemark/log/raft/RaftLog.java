@@ -58,9 +58,6 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     public static final Endpoint<Empty, Empty> OVERRIDE_REJOIN_GATE =
             Endpoint.of("log.overrideRejoinGate", Lane.CONTROL, Empty.class, Empty.class);
 
-    /** Leaves room in a transport frame for the other entries of a request. */
-    public static final int MAX_ENTRY_BYTES = 192 << 20;
-
     private static final long TICK_MILLIS = 20;
 
     private final Parts parts;

@@ -4,6 +4,7 @@ import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.VersionRange;
+import dev.tidemark.core.codec.Interned;
 import dev.tidemark.core.codec.Since;
 import java.util.List;
 import java.util.Map;
@@ -29,17 +30,17 @@ import org.jspecify.annotations.Nullable;
 public record Catalog(
         long version,
         int nextId,
-        Map<Integer, TableDefinition> tables,
-        Map<Integer, ViewDefinition> views,
-        Map<String, UserDefinition> users,
-        Map<String, String> settings,
-        Map<RetiredNames.Name, Long> retiredNames,
+        @Interned Map<Integer, TableDefinition> tables,
+        @Interned Map<Integer, ViewDefinition> views,
+        @Interned Map<String, UserDefinition> users,
+        @Interned Map<String, String> settings,
+        @Interned Map<RetiredNames.Name, Long> retiredNames,
         @Since(ClusterVersion.V0_5) int clusterVersion,
-        @Since(ClusterVersion.V0_5) @Nullable Publications publications,
-        @Since(ClusterVersion.V0_5) Map<Integer, SequenceDefinition> sequences,
-        @Since(ClusterVersion.V0_5) @Nullable Privileges privileges,
-        @Since(ClusterVersion.V0_5) Map<Integer, TypeDefinition> types,
-        @Since(ClusterVersion.V0_5) Map<CommentTarget, String> comments) {
+        @Since(ClusterVersion.V0_5) @Interned @Nullable Publications publications,
+        @Since(ClusterVersion.V0_5) @Interned Map<Integer, SequenceDefinition> sequences,
+        @Since(ClusterVersion.V0_5) @Interned @Nullable Privileges privileges,
+        @Since(ClusterVersion.V0_5) @Interned Map<Integer, TypeDefinition> types,
+        @Since(ClusterVersion.V0_5) @Interned Map<CommentTarget, String> comments) {
     public static final Catalog INITIAL = new Catalog(
             0,
             SystemTables.FIRST_USER_ID,

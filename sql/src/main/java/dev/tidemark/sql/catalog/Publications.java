@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the change feed delivers. The sets may hold ids of dropped tables, which are never reused.
+ * What the change feed delivers. The id of a dropped table, which is never reused, remains until the next change of the catalog.
  *
  * @param fullIdentityTableIds the tables with REPLICA IDENTITY FULL
  * @param firstIdsByTableId for each table that a rewrite has created, the id that it had before any rewrite
@@ -45,6 +46,16 @@ public record Publications(
                         byName, publication -> publication.withTableIds(replacer.apply(publication.tableIds())))),
                 replacer.apply(fullIdentityTableIds),
                 firstIds);
+    }
+
+    /** Returns these without the entries of the tables whose ids fail {@code isRetained}. */
+    public Publications retainTables(Predicate<Integer> isRetained) {
+        UnaryOperator<Set<Integer>> filter = tableIds -> Set.copyOf(Sets.filter(tableIds, isRetained::test));
+        return new Publications(
+                new TreeMap<>(Maps.transformValues(
+                        byName, publication -> publication.withTableIds(filter.apply(publication.tableIds())))),
+                filter.apply(fullIdentityTableIds),
+                new TreeMap<>(Maps.filterKeys(firstIdsByTableId, isRetained::test)));
     }
 
     /** Returns a value that the table {@code tableId} shares with exactly the tables that it replaces, and that replace it. */

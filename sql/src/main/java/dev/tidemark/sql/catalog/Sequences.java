@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Looks up sequences. An identity or serial column describes its own, unless {@link Catalog#sequences} has one with that id. */
 public final class Sequences {
@@ -43,6 +44,18 @@ public final class Sequences {
             }
         }
         return sequences;
+    }
+
+    /** Returns the ids of the counters that the sequences of {@code catalog} may use, including those of its pending tables. */
+    public static Set<Integer> listCounterIds(Catalog catalog) {
+        return Stream.concat(
+                        catalog.sequences().values().stream()
+                                .map(sequence -> sequence.counter().id()),
+                        catalog.tables().values().stream()
+                                .flatMap(table -> table.columns().stream())
+                                .map(ColumnDefinition::sequenceId)
+                                .filter(Objects::nonNull))
+                .collect(Collectors.toSet());
     }
 
     /** Adds the first unused name that derives from {@code stem} to {@code names}, and returns it. */

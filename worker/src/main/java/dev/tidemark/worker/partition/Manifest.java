@@ -32,6 +32,7 @@ import java.util.TreeSet;
 /**
  * A checkpoint: the state of a replica at {@code timestamp}, as lists of run files. Components may only be appended.
  *
+ * @param catalog only what replicas use: its versions, its next id and its tables
  * @param keyspaces by id. Keyspaces that were building or catching up are absent, and are built again.
  * @param version of the contents of indexes and accumulations; see {@link ManifestUpgrade}
  */
@@ -54,6 +55,8 @@ public record Manifest(
 
     /** A manifest of release 0.4.0 or earlier has no {@code staleCommits} and no {@code ranges}. */
     public Manifest {
+        catalog = new Catalog(catalog.version(), catalog.nextId(), catalog.tables(), Map.of(), Map.of(), Map.of())
+                .withClusterVersion(catalog.clusterVersion());
         staleCommits = Objects.requireNonNullElse(staleCommits, List.of());
         ranges = Objects.requireNonNullElse(ranges, List.of());
     }

@@ -5,6 +5,7 @@ import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.LargeDecodings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +61,8 @@ public record EntryApplier(Consumer<Topology> topologyListener, Executor pool, i
     }
 
     void applyEntry(LogEntry entry, List<PartitionReplica> replicas) {
-        List<ControlRecord> controlRecords = LogFormat.decodeControl(entry.control());
+        List<ControlRecord> controlRecords =
+                LargeDecodings.decode(entry.control().getLength(), () -> LogFormat.decodeControl(entry.control()));
         List<PartitionReplica> pending = new ArrayList<>(replicas);
         pending.removeIf(replica -> replica.getAppliedTimestamp() >= entry.lastTimestamp()
                 || replica.getFailure().isDone());

@@ -22,6 +22,26 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
 
     /** Returns the batch with which the log has refused to continue the replica, or null when it has caught up or is told to stop. */
     LogFeed.@Nullable Batch catchUp(PartitionReplica replica, BooleanSupplier shouldStop) throws InterruptedException {
+        ReplayAdmission admission = follower.getReplayAdmission();
+        while (!shouldStop.getAsBoolean()) {
+            if (admission.tryStartReplay(POLL_TIMEOUT_MILLIS)) {
+                try {
+                    LogFeed.Batch batch = replayEntries(replica, shouldStop, admission);
+                    if (!(batch instanceof LogFeed.Batch.Entries)) {
+                        return batch;
+                    }
+                } finally {
+                    admission.endReplay();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #catchUp}, but returns entries that it has not applied if {@code admission} no longer has room for it. */
+    private LogFeed.@Nullable Batch replayEntries(
+            PartitionReplica replica, BooleanSupplier shouldStop, ReplayAdmission admission)
+            throws InterruptedException {
         List<PartitionReplica> replicas = List.of(replica);
         try (LogFeed.Cursor cursor = feed.openCursor(replica.getAppliedTimestamp(), Set.of(replica.getPartition()))) {
             Window window = new Window(replica.getAppliedTimestamp());
@@ -29,6 +49,11 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
                 long pollStartNanos = System.nanoTime();
                 LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
                 if (!(batch instanceof LogFeed.Batch.Entries(List<LogEntry> entries))) {
+                    return batch;
+                }
+                entries.forEach(
+                        entry -> admission.recordControlBytes(entry.control().getLength()));
+                if (admission.isExceeded()) {
                     return batch;
                 }
                 window.idleNanos += System.nanoTime() - pollStartNanos;

@@ -8,6 +8,7 @@ import dev.tidemark.core.FailStop;
 import dev.tidemark.log.LogFeed;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.worker.partition.CheckpointRollback;
+import dev.tidemark.worker.partition.Manifest;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.DiskFullException;
@@ -174,6 +175,10 @@ public final class ReplicaSupervisor {
     /** Returns when the supervisor must stop, or has tried to replace a replica that the log has left behind. */
     private void runReplica() throws IOException, InterruptedException {
         PartitionReplica replica = PartitionReplica.open(partition, directory, context.pools());
+        // A manifest of release 0.5.0 has the whole catalog, which may be far larger than its limit.
+        context.follower()
+                .getReplayAdmission()
+                .recordControlBytes(Manifest.getFile(directory).path().toFile().length());
         LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
         LogFeed.Batch refusal;
         try (replica) {

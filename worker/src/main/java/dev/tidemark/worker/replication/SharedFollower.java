@@ -30,6 +30,7 @@ public final class SharedFollower implements AutoCloseable {
     /** Held while entries are applied. It is fair, so that a busy apply thread cannot starve a membership change. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
+    private final ReplayAdmission replayAdmission = new ReplayAdmission();
     private final Semaphore membershipChanges = new Semaphore(0);
     private final Map<PartitionReplica, Runnable> truncationListeners = new HashMap<>();
     private volatile List<PartitionReplica> members = List.of();
@@ -40,6 +41,11 @@ public final class SharedFollower implements AutoCloseable {
         this.applier = applier;
         this.waiters = waiters;
         thread.start();
+    }
+
+    /** Returns the limit of the replays that precede {@link #addReplica}. */
+    ReplayAdmission getReplayAdmission() {
+        return replayAdmission;
     }
 
     /** Returns the timestamp that all members have applied, or null if there is none. */

@@ -23,6 +23,10 @@ public record RecordFile<T>(Path path, Codec<T> codec) {
         if (!Files.exists(path)) {
             return null;
         }
+        return LargeDecodings.decode(Files.size(path), this::decodeFile);
+    }
+
+    private T decodeFile() throws IOException {
         byte[] contents = Files.readAllBytes(path);
         int length = contents.length - Integer.BYTES;
         if (length < Integer.BYTES
