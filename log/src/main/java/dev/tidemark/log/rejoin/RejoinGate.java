@@ -32,7 +32,7 @@ public final class RejoinGate {
     /** The pause between two rounds. */
     public static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
 
-    /** How long the gate waits for all members before it fences the absent ones. All reports tolerate more old disks. */
+    /** How long the gate waits for all members before it fences the absent ones, which ends the term. Safety does not depend on it. */
     public static final Duration FENCE_DELAY = Duration.ofSeconds(10);
 
     /** Fences the target at the given term, and returns its report. */

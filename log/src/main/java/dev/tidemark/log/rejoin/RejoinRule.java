@@ -157,9 +157,7 @@ final class RejoinRule {
         absent.removeAll(listAddresses(reports.stream()));
         List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
         if (!absent.isEmpty()
-                && (evidence == Evidence.ALL_MEMBERS
-                        || awaitsSeeds
-                        || !toleratesAbsence(membership, absent, lacking))) {
+                && (evidence == Evidence.ALL_MEMBERS || awaitsSeeds || !toleratesAbsence(membership, absent))) {
             return new RejoinDecision.Wait(
                     absent, "there is no leader, and " + absent + " may hold entries that the other replicas lack");
         }
@@ -195,13 +193,13 @@ final class RejoinRule {
                 && memberReports.stream().noneMatch(ReplicaReport::hasCaughtUp);
     }
 
-    /** Returns whether each quorum has an intact reporter, apart from {@code lacking} or else from one disk that may be old. */
-    private static boolean toleratesAbsence(
-            Membership membership, List<NodeAddress> absent, List<NodeAddress> lacking) {
+    /** Returns whether each quorum has a reporter that is known to be intact. Any disk may be old until its replica has caught up. */
+    private boolean toleratesAbsence(Membership membership, List<NodeAddress> absent) {
+        List<NodeAddress> untrusted = listAddresses(reports.stream().filter(report -> !report.hasCaughtUp()));
         return membership.listGroups().stream().allMatch(group -> {
             long absentCount = group.stream().filter(absent::contains).count();
             long untrustedCount =
-                    Math.max(1, group.stream().filter(lacking::contains).count());
+                    Math.max(1, group.stream().filter(untrusted::contains).count());
             return absentCount + untrustedCount < Membership.getQuorum(group.size());
         });
     }

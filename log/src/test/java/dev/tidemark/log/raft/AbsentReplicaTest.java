@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.log.OverrideTerms;
+import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts on the real Raft while one replica stays away. {@code LogSimulationTest} covers the interleavings. */
 class AbsentReplicaTest {
@@ -72,28 +75,65 @@ class AbsentReplicaTest {
         }
     }
 
-    /** The old disk and the absent replica have acknowledged entries that only one other replica has. */
+    /** The two replicas that have kept running are known to be intact, and each quorum of the four members has one of them. */
     @Test
-    void fourOfFiveResumeWithAnOldDisk() throws IOException {
+    void oldDiskRejoinsWithoutALeaderWhileOneOfFourMembersIsAbsent() throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 5).startAll()) {
             commitEntries(cluster);
+            NodeAddress removed = cluster.removeFollower();
             NodeAddress absent = cluster.awaitLeader().address();
-            List<NodeAddress> others = cluster.listOthers(absent);
-            NodeAddress damaged = others.getFirst();
-            cluster.killReplica(damaged);
-            Path oldDisk = cluster.backUpDisk(damaged);
-            cluster.startReplica(damaged);
-            cluster.awaitConvergence();
-            others.subList(2, 4).forEach(cluster::killReplica);
+            NodeAddress damaged = cluster.listOthers(absent).stream()
+                    .filter(address -> !address.equals(removed))
+                    .findFirst()
+                    .orElseThrow();
+            Path oldDisk = copyDisk(cluster, damaged);
             commitEntries(cluster);
-            cluster.killAll();
+            cluster.killReplica(absent);
+            cluster.killReplica(damaged);
 
             cluster.restoreDisk(damaged, oldDisk);
-            others.forEach(cluster::startReplica);
+            cluster.startReplica(damaged);
             commitEntries(cluster);
             assertThat(cluster.awaitLeader().log().getStatus().term()).isLessThan(OverrideTerms.GAP);
             cluster.startReplica(absent);
             commitEntries(cluster);
+        }
+    }
+
+    /** Only the absent replica still has the last entries. An override gives them up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fourOfFiveWaitForTheAbsentReplicaOrAnOverride(boolean isOverridden) throws Exception {
+        try (LogCluster cluster = new LogCluster(directory, 5).startAll()) {
+            commitEntries(cluster);
+            NodeAddress absent = cluster.awaitLeader().address();
+            List<NodeAddress> others = cluster.listOthers(absent);
+            List<Path> oldDisks = List.of(copyDisk(cluster, others.get(0)), copyDisk(cluster, others.get(1)));
+            int survivingCount = acknowledged.size();
+            others.subList(2, 4).forEach(cluster::killReplica);
+            commitEntries(cluster);
+            cluster.killAll();
+            cluster.restoreDisk(others.get(0), oldDisks.get(0));
+            cluster.restoreDisk(others.get(1), oldDisks.get(1));
+            others.forEach(cluster::startReplica);
+
+            Thread.sleep(RejoinGate.FENCE_DELAY.plusSeconds(3));
+            assertThat(cluster.findLeader()).isEmpty();
+            waitUntil(
+                    "all replicas wait for the absent one",
+                    () -> cluster.listRunningReplicas().stream()
+                            .allMatch(replica ->
+                                    replica.log().getStatus().waitingFor().equals(List.of(absent))));
+
+            if (isOverridden) {
+                acknowledged.subList(survivingCount, acknowledged.size()).clear();
+                cluster.listRunningReplicas().forEach(replica -> replica.log().overrideRejoinGate());
+            } else {
+                cluster.startReplica(absent);
+            }
+            commitEntries(cluster);
+            assertThat(cluster.awaitLeader().log().getStatus().term() > OverrideTerms.GAP)
+                    .isEqualTo(isOverridden);
         }
     }
 
@@ -164,6 +204,14 @@ class AbsentReplicaTest {
             cluster.getNetwork().healPartitions();
             commitEntries(cluster);
         }
+    }
+
+    private static Path copyDisk(LogCluster cluster, NodeAddress address) throws IOException {
+        cluster.killReplica(address);
+        Path copy = cluster.backUpDisk(address);
+        cluster.startReplica(address);
+        cluster.awaitConvergence();
+        return copy;
     }
 
     /** Checks that all running replicas have every acknowledged entry, before and after further ones. */

@@ -224,10 +224,8 @@ public final class FaultyCluster implements AutoCloseable {
             case SLOW_NODE -> new ProcessThrottle(node.requirePid(), Duration.ofMillis(random.nextInt(90, 300)));
             case ABSENT_REPLICA -> {
                 killNodes(targets, () -> {});
-                // Of three replicas, the others can restart only after the removal of the absent one.
-                if (nodes.stream().filter(other -> other.hasRole("log")).count() < 5 || random.nextBoolean()) {
-                    Uninterruptibles.sleepUninterruptibly(REMOVAL_DELAY);
-                }
+                // The others can restart only after the removal of the absent one.
+                Uninterruptibles.sleepUninterruptibly(REMOVAL_DELAY);
                 List<ReportedNode> others =
                         nodes.stream().filter(other -> !other.equals(node)).toList();
                 Repair repair = killNodes(others, () -> {});

@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real rejoin gate, membership rule and quorum reader over a model of Raft. {@link SimulatedLog} checks the invariants. */
@@ -36,9 +37,7 @@ class LogSimulationTest {
             faults.healFaults();
             cluster.requireConvergence();
             eventNames.addAll(cluster.eventNames);
-            if (!cluster.isGateClockFrozen) {
-                requireProgressWithoutOneReplica(cluster, faults);
-            }
+            requireProgressWithoutOneReplica(cluster, faults);
         });
         if (Long.getLong("simulation.seed") == null) {
             assertThat(eventNames)
@@ -203,19 +202,25 @@ class LogSimulationTest {
         });
     }
 
-    /** The absent replica has the only copy of the last commits. */
-    @Test
-    void waitsWhileOneReplicaIsAbsentAndTwoOfFiveDisksAreEmpty() {
+    /** The absent replica has the only copy of the last commits. The two replicas that lack them have restarted, or still run. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void waitsWhileOneReplicaIsAbsentAndTwoOfFiveDisksAreEmptyOrOld(boolean areEmpty, boolean restartsAll) {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
             SimulatedLog cluster = new SimulatedLog(seed, 5);
             List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            List<ModelDisk> badDisks = nodes.subList(2, 4).stream()
+                    .map(address -> areEmpty ? new ModelDisk(address) : cluster.copyDisk(address))
+                    .toList();
             Filter partition =
                     cluster.network.dropMessages(message -> nodes.subList(0, 2).contains(message.target()));
             cluster.requireCommitOnAll(nodes.subList(2, 5));
-            nodes.forEach(cluster::crashProcess);
+            nodes.subList(2, 5).forEach(cluster::crashProcess);
             partition.removeFilter();
-            nodes.subList(0, 2).forEach(cluster::restartProcess);
-            nodes.subList(2, 4).forEach(address -> cluster.startProcess(new ModelDisk(address)));
+            if (restartsAll) {
+                nodes.subList(0, 2).forEach(cluster::restartProcess);
+            }
+            badDisks.forEach(cluster::startProcess);
             cluster.network.runFor(3 * FENCE_MILLIS);
             assertThat(cluster.findLeader()).isEmpty();
 
@@ -249,7 +254,7 @@ class LogSimulationTest {
         });
     }
 
-    /** Of three replicas, the others restart after the removal of the lost one; of five, they may restart at once. */
+    /** All others restart only after the removal of the lost replica. One of five may restart at once. */
     private static void requireProgressWithoutOneReplica(SimulatedLog cluster, RandomFaults faults) {
         List<NodeAddress> survivors = new ArrayList<>(cluster.listLogNodes());
         // An old disk may name no survivor.
@@ -258,13 +263,16 @@ class LogSimulationTest {
         NodeAddress lost = faults.pickElement(survivors);
         survivors.remove(lost);
         cluster.crashProcess(lost);
-        if (survivors.size() == 2 || (isOdd && cluster.network.random.nextBoolean())) {
+        boolean isRemoved = survivors.size() == 2 || (isOdd && cluster.network.random.nextBoolean());
+        if (isRemoved) {
             cluster.requireMembers(survivors);
         }
         NodeAddress damaged = faults.pickElement(survivors);
         ModelDisk disk = faults.drawDisk(damaged);
         // Two members that have both restarted, one of them empty, wait for their seeds.
-        if (cluster.network.random.nextBoolean() && !(disk.lacksData() && cluster.hasSeeds && survivors.size() == 2)) {
+        if (cluster.network.random.nextBoolean()
+                && isRemoved
+                && !(disk.lacksData() && cluster.hasSeeds && survivors.size() == 2)) {
             survivors.forEach(cluster::restartProcess);
         }
         cluster.startProcess(disk);

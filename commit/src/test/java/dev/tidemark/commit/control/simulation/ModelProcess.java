@@ -45,7 +45,7 @@ final class ModelProcess implements Transport, LocalReplica {
                 cluster.founders,
                 cluster.listSeeds(),
                 task -> scheduleAction(cluster.network.random.nextInt(3), task),
-                () -> cluster.isGateClockFrozen ? 0 : TimeUnit.MILLISECONDS.toNanos(cluster.network.getMillis()));
+                () -> TimeUnit.MILLISECONDS.toNanos(cluster.network.getMillis()));
         gate.registerEndpoints();
         register(
                 VoteRestriction.COMMIT_BARRIER,

@@ -33,7 +33,6 @@ final class RandomFaults {
         network = cluster.network;
         random = network.random;
         toleratesTwoDisks = cluster.founders.size() == 5 && random.nextBoolean();
-        cluster.isGateClockFrozen = toleratesTwoDisks && random.nextBoolean();
         cluster.hasSeeds = random.nextBoolean();
     }
 
@@ -143,10 +142,7 @@ final class RandomFaults {
             // A new node's disk is empty too, and two such disks of three make the gates wait for an operator.
             isTolerated = !badDisk.lacksData() || otherDisks.stream().noneMatch(ModelDisk::lacksData);
         } else {
-            isTolerated = toleratesTwoDisks
-                    && otherBadDisks.size() == 1
-                    && (cluster.isGateClockFrozen
-                            || (badDisk.lacksData() && otherBadDisks.getFirst().lacksData()));
+            isTolerated = toleratesTwoDisks && otherBadDisks.size() == 1;
         }
         if (!isTolerated) {
             return cluster.copyDisk(address);

@@ -36,8 +36,6 @@ final class SimulatedLog {
 
     Topology topology = Topology.UNINITIALIZED;
     PromiseListener promiseListener = (_, _) -> {};
-    /** Whether the gates' delay before a fence never ends. */
-    boolean isGateClockFrozen;
     /** Whether the seeds name all log nodes, as an operator sets them after adding one. */
     boolean hasSeeds;
 
