@@ -2,6 +2,8 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.disk.Volume;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -33,6 +35,12 @@ public final class TestVolume implements Volume {
     @Override
     public long getFreeBytes() {
         return capacityBytes == UNLIMITED_BYTES ? capacityBytes : capacityBytes - getUsedBytes();
+    }
+
+    /** A test makes the creation of a file fail by putting a directory at its path, or the reverse. */
+    @Override
+    public boolean isSpaceError(IOException failure) {
+        return failure instanceof FileSystemException || Volume.super.isSpaceError(failure);
     }
 
     private static long sumFileBytes(File file) {

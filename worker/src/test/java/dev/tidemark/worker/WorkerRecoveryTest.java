@@ -4,6 +4,9 @@ import static dev.tidemark.core.Conditions.waitUntil;
 import static dev.tidemark.worker.TestSchema.ITEMS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.control.FaultTolerance;
+import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
@@ -11,6 +14,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -18,7 +22,11 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.transport.InMemoryNetwork;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
+import dev.tidemark.worker.partition.BackgroundPools;
+import dev.tidemark.worker.partition.CheckpointRollback;
 import dev.tidemark.worker.partition.Manifest;
+import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RunDirectory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -171,6 +179,44 @@ class WorkerRecoveryTest {
         startWorker(2);
 
         assertItems(2, ROW_COUNT);
+    }
+
+    /** Log replica 9 stops early. The later entries drop the table, so only a retained checkpoint has its rows. */
+    @Test
+    void newWorkerCopiesTheCheckpointThatAStoppedLogReplicaNeeds() throws IOException {
+        long survivingTimestamp = log.appendEntry(createCatalogChangeAtLatestVersion(ITEMS));
+        checkpointAndTruncate();
+        reportLogTimestamp(9, survivingTimestamp);
+        Path source = directory.resolve("1");
+        waitUntil(() -> Files.exists(source.resolve("partition-0/retained-9"))
+                && Files.exists(source.resolve("partition-1/retained-9")));
+        log.appendEntry(createCatalogChangeAtLatestVersion());
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+        checkpointAndTruncate();
+        stopWorker(2);
+        assignPartitions(1, 3);
+        workers.get(1).updateTopology(topology);
+        startWorker(3);
+        waitUntil(() ->
+                workers.get(3).findServingReplica(0) != null && workers.get(3).findServingReplica(1) != null);
+        stopWorker(3);
+
+        ClusterState surviving =
+                ClusterState.INITIAL.applyRecords(survivingTimestamp, List.of(TestSchema.createCatalogChange(ITEMS)));
+        long rowCount = 0;
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            Path copy = directory.resolve("3/partition-" + partition);
+            assertThat(CheckpointRollback.tryRollBack(copy, surviving, _ -> true))
+                    .isNull();
+            try (BackgroundPools pools = new BackgroundPools(1, 16 << 20, new MemoryPool(16 << 20), getVolume(3));
+                    PartitionReplica replica = PartitionReplica.open(partition, copy, pools)) {
+                assertThat(replica.getAppliedTimestamp()).isEqualTo(survivingTimestamp);
+                rowCount += replica.resolveTable(ITEMS_ID).getKeyspace().getLayers().stream()
+                        .mapToLong(Layer::getEntryCount)
+                        .sum();
+            }
+        }
+        assertThat(rowCount).isEqualTo(ROW_COUNT);
     }
 
     @Test
@@ -377,6 +423,31 @@ class WorkerRecoveryTest {
         stopWorker(1);
         log.truncate(last);
         startWorker(1);
+    }
+
+    private static ControlRecord createCatalogChangeAtLatestVersion(TableDefinition... tables) {
+        return new ControlRecord.CatalogChanged(((ControlRecord.CatalogChanged) TestSchema.createCatalogChange(tables))
+                .catalog()
+                .withClusterVersion(VersionRange.SUPPORTED.max()));
+    }
+
+    /** Worker 1 trusts a report only once the leader's timestamp has advanced. */
+    private void reportLogTimestamp(int nodeId, long timestamp) {
+        for (long leaderTimestamp = timestamp - 1; leaderTimestamp <= timestamp; leaderTimestamp++) {
+            workers.get(1)
+                    .updateLogTimestamps(new Heartbeat.Response(
+                            "log",
+                            1,
+                            leaderTimestamp,
+                            null,
+                            0,
+                            true,
+                            FaultTolerance.NONE,
+                            false,
+                            Map.of(nodeId, timestamp),
+                            0,
+                            null));
+        }
     }
 
     private void assignPartitions(Integer... nodeIds) {

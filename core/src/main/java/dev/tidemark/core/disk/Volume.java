@@ -1,6 +1,7 @@
 package dev.tidemark.core.disk;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** A file system, or the share of one that a node may use. Any thread may call any method. */
@@ -24,6 +25,11 @@ public interface Volume {
     long getTotalBytes();
 
     long getFreeBytes();
+
+    /** Returns whether a write has failed with {@code failure} for lack of space, and not because the device has. */
+    default boolean isSpaceError(IOException failure) {
+        return SpaceErrors.isSpaceError(failure);
+    }
 
     default Watermarks getWatermarks() {
         return new Watermarks(getTotalBytes());

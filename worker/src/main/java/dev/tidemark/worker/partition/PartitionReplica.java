@@ -251,6 +251,10 @@ public final class PartitionReplica implements AutoCloseable {
         getDirectory().deleteUnpinnedRuns();
     }
 
+    public RetainedCheckpoints getRetainedCheckpoints() {
+        return retainedCheckpoints;
+    }
+
     /** Sets where each new checkpoint gets the argument of {@link #advanceRetainedCheckpoints}. */
     public void setLogTimestampSource(Supplier<Map<Integer, Long>> source) {
         retainedCheckpoints.setLogTimestampSource(source);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,9 +30,9 @@ import java.util.stream.Collectors;
  * the replica has truncated its log past the first, the partition replays from the next one, or rolls that one back.
  *
  * <p>{@code retained-NODE} and {@code retained-NODE-next} are hard links to these manifests, and {@code ID.retained} to a run that the current manifest no longer lists.
- * Any thread may call {@link #setLogTimestampSource}, {@link #replaceManifest} and {@link #advanceTo}. The other methods require that the replica is closed.
+ * Any thread may call {@link #setLogTimestampSource}, {@link #replaceManifest}, {@link #advanceTo} and {@link #linkLaggingCheckpoints}. The other methods require that the replica is closed.
  */
-final class RetainedCheckpoints {
+public final class RetainedCheckpoints {
     private static final String MANIFEST_PREFIX = "retained-";
     private static final String NEXT_SUFFIX = "-next";
     private static final String RUN_SUFFIX = ".retained";
@@ -150,12 +151,59 @@ final class RetainedCheckpoints {
         return manifestsByLink.get(link) != previous;
     }
 
+    /**
+     * Returns by file name the checkpoints before {@code timestamp} of the log replicas that lag, which a copy of the partition needs too.
+     * It links their runs into {@code target}. The caller must hold a pin of the run directory.
+     */
+    public Map<String, Manifest> linkLaggingCheckpoints(long timestamp, Path target) throws IOException {
+        lock.lock();
+        try {
+            Map<String, Manifest> manifestsByName = new TreeMap<>();
+            manifestsByLink.forEach((link, manifest) -> {
+                String name = link.getFileName().toString();
+                boolean isLagging = name.endsWith(NEXT_SUFFIX)
+                        || manifestsByLink.containsKey(directory.resolve(name + NEXT_SUFFIX));
+                if (isLagging && manifest.timestamp() < timestamp && isComplete(manifest)) {
+                    manifestsByName.put(name, manifest);
+                }
+            });
+            for (Manifest manifest : manifestsByName.values()) {
+                for (long runId : manifest.collectRunIds()) {
+                    createMissingLink(RunDirectory.getFile(target, runId), getRunLink(runId));
+                    createMissingLink(RunDirectory.getFile(target, runId), RunDirectory.getFile(directory, runId));
+                }
+            }
+            return manifestsByName;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns the file in {@code directory} of a run that only retained checkpoints list. */
+    public static Path getRunLink(Path directory, long runId) {
+        return directory.resolve(runId + RUN_SUFFIX);
+    }
+
+    /** Stores {@code manifest} in {@code directory} under a {@code name} from {@link #linkLaggingCheckpoints}. */
+    public static void writeManifest(Path directory, String name, Manifest manifest, DiskSpace space)
+            throws IOException {
+        // The temporary file of the write must not have the prefix of a checkpoint.
+        Path copy = directory.resolve("copied-manifest");
+        Manifest.getRecordFile(copy).write(manifest, space);
+        space.runMetadataWrite(copy, () -> Files.move(copy, directory.resolve(name)));
+        FileSync.syncPath(directory);
+    }
+
+    private boolean isComplete(Manifest manifest) {
+        return manifest.collectRunIds().stream()
+                .allMatch(runId ->
+                        Files.exists(getRunLink(runId)) || Files.exists(RunDirectory.getFile(directory, runId)));
+    }
+
     /** Returns the retained checkpoints whose runs all exist, newest first. */
     List<Manifest> listCompleteManifests() {
         return manifestsByLink.values().stream()
-                .filter(manifest -> manifest.collectRunIds().stream()
-                        .allMatch(runId -> Files.exists(getRunLink(runId))
-                                || Files.exists(RunDirectory.getFile(directory, runId))))
+                .filter(this::isComplete)
                 .sorted(Comparator.comparingLong(Manifest::timestamp).reversed())
                 .toList();
     }
@@ -192,7 +240,7 @@ final class RetainedCheckpoints {
     }
 
     private Path getRunLink(long runId) {
-        return directory.resolve(runId + RUN_SUFFIX);
+        return getRunLink(directory, runId);
     }
 
     /** A missing {@code target} only leaves a retained checkpoint incomplete. */

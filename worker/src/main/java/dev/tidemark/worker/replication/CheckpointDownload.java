@@ -3,6 +3,7 @@ package dev.tidemark.worker.replication;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.Manifest;
+import dev.tidemark.worker.partition.RetainedCheckpoints;
 import dev.tidemark.worker.store.CorruptDataException;
 import dev.tidemark.worker.store.DiskFullException;
 import dev.tidemark.worker.store.DiskSpace;
@@ -12,6 +13,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +50,7 @@ record CheckpointDownload(
         try (RemoteCheckpoint offered = RemoteCheckpoint.tryOpen(transport, peer, partition, afterTimestamp)) {
             if (offered != null) {
                 claimAndCopy(offered, startListener);
+                copyRetainedCheckpoints(offered);
                 return true;
             }
         } catch (CompletionException | CancellationException | CorruptDataException e) {
@@ -74,19 +79,36 @@ record CheckpointDownload(
         Directories.deleteRecursively(directory);
         space.runMetadataWrite(directory, () -> Files.createDirectories(directory));
         for (long runId : offered.getManifest().collectRunIds()) {
-            copyRun(offered, runId);
-            try {
-                Run.verifyAndSync(runId, RunDirectory.getFile(directory, runId), space);
-            } catch (CorruptDataException e) {
-                offered.requestVerification(runId);
-                throw e;
-            }
+            copyRun(offered, runId, RunDirectory.getFile(directory, runId));
         }
         Manifest.getFile(directory).write(offered.getManifest(), space);
     }
 
-    private void copyRun(RemoteCheckpoint offered, long runId) throws IOException {
-        Path file = RunDirectory.getFile(directory, runId);
+    /** Only an override needs them, so the partition does without those that are damaged or do not fit. Opening it deletes their runs. */
+    private void copyRetainedCheckpoints(RemoteCheckpoint offered) throws IOException {
+        if (offered.getRetainedBytes() > 0 && !space.tryClaim(offered.getRetainedBytes(), false)) {
+            LOGGER.warn("the older checkpoints of partition {}, which force-rejoin may need, do not fit", partition);
+            return;
+        }
+        try {
+            Set<Long> copiedIds = new HashSet<>(offered.getManifest().collectRunIds());
+            for (Map.Entry<String, Manifest> retained :
+                    offered.getRetainedManifests().entrySet()) {
+                for (long runId : retained.getValue().collectRunIds()) {
+                    if (copiedIds.add(runId)) {
+                        copyRun(offered, runId, RetainedCheckpoints.getRunLink(directory, runId));
+                    }
+                }
+                RetainedCheckpoints.writeManifest(directory, retained.getKey(), retained.getValue(), space);
+            }
+        } catch (CorruptDataException | DiskFullException e) {
+            LOGGER.warn("cannot copy the older checkpoints of partition {}: {}", partition, e.getMessage());
+        } finally {
+            space.releaseClaim(offered.getRetainedBytes());
+        }
+    }
+
+    private void copyRun(RemoteCheckpoint offered, long runId, Path file) throws IOException {
         space.runMetadataWrite(file, () -> Files.createFile(file));
         try (OutputStream output = Files.newOutputStream(file)) {
             offered.readRun(runId, part -> {
@@ -96,6 +118,12 @@ record CheckpointDownload(
                 space.runWrite(directory, part.getLength(), () -> output.write(part.getArray()));
                 copiedBytes.addAndGet(part.getLength());
             });
+        }
+        try {
+            Run.verifyAndSync(runId, file, space);
+        } catch (CorruptDataException e) {
+            offered.requestVerification(runId);
+            throw e;
         }
     }
 }

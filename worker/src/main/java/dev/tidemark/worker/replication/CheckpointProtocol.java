@@ -1,11 +1,14 @@
 package dev.tidemark.worker.replication;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.worker.partition.Manifest;
+import java.util.Map;
 
 /** The calls with which a worker copies the checkpoint of a partition from another worker. */
 final class CheckpointProtocol {
@@ -28,9 +31,20 @@ final class CheckpointProtocol {
     /** The answer to {@link OpenRequest}. */
     sealed interface OpenResponse {}
 
-    /** A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while. */
+    /**
+     * A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while.
+     *
+     * @param retained the earlier checkpoints that lagging log replicas need, by file name. The lease has their runs too.
+     * @param retainedBytes the size of the runs that only those list
+     */
     @Tag(0x972718D8)
-    record Offered(Lease lease, Manifest manifest, long byteCount) implements OpenResponse {}
+    record Offered(
+            Lease lease,
+            Manifest manifest,
+            long byteCount,
+            @Since(ClusterVersion.V0_6) Map<String, Manifest> retained,
+            @Since(ClusterVersion.V0_6) long retainedBytes)
+            implements OpenResponse {}
 
     @Tag(0xFFF7353B)
     record Refused(String reason) implements OpenResponse {}

@@ -3,8 +3,10 @@ package dev.tidemark.worker.replication;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
@@ -19,6 +21,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +112,14 @@ public final class CheckpointServer implements AutoCloseable {
                 Files.createLink(RunDirectory.getFile(links, runId), file);
                 byteCount += Files.size(file);
             }
-            return new CheckpointProtocol.Offered(lease, manifest, byteCount);
+            Map<String, Manifest> retained = manifest.catalog().hasReached(ClusterVersion.V0_6)
+                    ? replica.getRetainedCheckpoints().linkLaggingCheckpoints(manifest.timestamp(), links)
+                    : Map.of();
+            long linkedBytes = 0;
+            for (Path link : MoreFiles.listFiles(links)) {
+                linkedBytes += Files.size(link);
+            }
+            return new CheckpointProtocol.Offered(lease, manifest, byteCount, retained, linkedBytes - byteCount);
         }
     }
 

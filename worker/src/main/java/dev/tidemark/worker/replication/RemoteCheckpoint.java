@@ -5,6 +5,7 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,15 @@ public final class RemoteCheckpoint implements AutoCloseable {
 
     public Manifest getManifest() {
         return offered.manifest();
+    }
+
+    /** See {@link CheckpointProtocol.Offered}. */
+    Map<String, Manifest> getRetainedManifests() {
+        return offered.retained();
+    }
+
+    long getRetainedBytes() {
+        return offered.retainedBytes();
     }
 
     long getByteCount() {

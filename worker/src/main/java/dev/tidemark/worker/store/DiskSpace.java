@@ -81,8 +81,7 @@ public final class DiskSpace {
         try {
             write.run();
         } catch (IOException failure) {
-            // Java reports ENOSPC only as a localized message.
-            if (getFreeBytes() < watermarks.getMarginBytes()) {
+            if (volume.isSpaceError(failure) && getFreeBytes() < watermarks.getMarginBytes()) {
                 throw new DiskFullException(path, getFreeBytes(), failure);
             }
             throw failure;
