@@ -32,7 +32,7 @@ public final class Limits {
     /** The catalog is copied to every node with each change. */
     public static final int MAX_PUBLICATION_COUNT = 256;
 
-    /** Each confirmation logs the history holds of all slots. */
+    /** Each change of the catalog logs the history holds of all slots. */
     public static final int MAX_SLOT_COUNT = 32;
 
     /** Most tokens in one statement. */

@@ -266,7 +266,10 @@ public record ClusterState(
                 case ControlRecord.AdvisoryLocksChanged changed ->
                     advisoryLocks = copyWith(
                             advisoryLocks, changed.sessionId(), changed.locks().isEmpty() ? null : changed);
-                case ControlRecord.RowsLocked _, ControlRecord.RangeStaged _, ControlRecord.HistoryHeld _ -> {}
+                case ControlRecord.RowsLocked _,
+                        ControlRecord.RangeStaged _,
+                        ControlRecord.HistoryHeld _,
+                        ControlRecord.SlotHistoryHeld _ -> {}
             }
         }
 

@@ -9,6 +9,7 @@ import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Objects;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A record that every log replica and every worker applies. */
@@ -147,4 +148,8 @@ public sealed interface ControlRecord {
     /** Replaces the history that workers keep for slots. It follows each record that changes that, in the same entry. */
     @Tag(61)
     record HistoryHeld(HistoryHolds holds) implements ControlRecord {}
+
+    /** From {@code ClusterVersion.V0_6} on, stands for a {@link HistoryHeld} that differs from the previous one only in one slot. */
+    @Tag(0x51075E7D)
+    record SlotHistoryHeld(String slotName, Map<Integer, Long> timestampsByTableId) implements ControlRecord {}
 }

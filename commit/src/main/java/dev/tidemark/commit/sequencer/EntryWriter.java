@@ -15,6 +15,7 @@ import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.slot.FeedState;
 import dev.tidemark.commit.slot.Slot;
 import dev.tidemark.commit.slot.SlotChange;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -95,12 +96,7 @@ final class EntryWriter {
         FeedState feed = state.getFeed();
         applyRecord(record);
         if (!state.getFeed().equals(feed)) {
-            if (record instanceof ControlRecord.CatalogChanged
-                    || (record instanceof ControlRecord.SlotChanged(SlotChange change)
-                            && change.step() instanceof SlotChange.Create)) {
-                invalidateExcessSlots();
-            }
-            appendHolds();
+            appendFeedEffects(record);
         }
         // These records take effect at the last timestamp of their entry.
         mustEndEntry |=
@@ -110,6 +106,22 @@ final class EntryWriter {
     private void applyRecord(ControlRecord record) {
         state = state.applyRecords(getLastTimestamp(), List.of(record));
         builder.addControl(record);
+    }
+
+    /** Appends what follows from {@code record}, which has changed the state of the feed. */
+    private void appendFeedEffects(ControlRecord record) {
+        if (record instanceof ControlRecord.SlotChanged(SlotChange(String name, long _, SlotChange.Confirm _))) {
+            if (state.catalog().hasReached(ClusterVersion.V0_6)
+                    && state.getFeed().slots().get(name) instanceof Slot slot
+                    && slot.isValid()) {
+                builder.addControl(
+                        new ControlRecord.SlotHistoryHeld(name, state.getFeed().computeHolds(slot)));
+                return;
+            }
+        } else {
+            invalidateExcessSlots();
+        }
+        appendHolds();
     }
 
     private void appendHolds() {

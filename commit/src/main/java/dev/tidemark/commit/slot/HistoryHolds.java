@@ -21,14 +21,30 @@ public record HistoryHolds(Map<String, Map<Integer, Long>> timestampsBySlot) {
         return getTableSince(tableId, Long.MAX_VALUE) != Long.MAX_VALUE;
     }
 
+    public HistoryHolds withSlot(String slotName, Map<Integer, Long> timestamps) {
+        Map<String, Map<Integer, Long>> changed = new TreeMap<>(timestampsBySlot);
+        changed.put(slotName, timestamps);
+        return new HistoryHolds(changed);
+    }
+
     /** Returns these holds without the history that {@code previous} has already released at {@code since}. */
     public HistoryHolds limitTo(HistoryHolds previous, long since) {
         Map<String, Map<Integer, Long>> limited = new TreeMap<>();
         timestampsBySlot.forEach((slotName, timestamps) -> limited.put(
                 slotName,
-                Map.copyOf(Maps.transformEntries(
-                        timestamps,
-                        (tableId, timestamp) -> Math.max(timestamp, previous.getTableSince(tableId, since))))));
+                previous.coversHolds(slotName, timestamps)
+                        ? timestamps
+                        : Map.copyOf(Maps.transformEntries(
+                                timestamps,
+                                (tableId, timestamp) -> Math.max(timestamp, previous.getTableSince(tableId, since))))));
         return new HistoryHolds(limited);
+    }
+
+    /** Returns whether the slot already holds all of {@code timestamps}, as it does after a confirmation. */
+    private boolean coversHolds(String slotName, Map<Integer, Long> timestamps) {
+        return timestampsBySlot.get(slotName) instanceof Map<Integer, Long> held
+                && (held.equals(timestamps)
+                        || timestamps.entrySet().stream()
+                                .allMatch(hold -> held.getOrDefault(hold.getKey(), Long.MAX_VALUE) <= hold.getValue()));
     }
 }

@@ -112,6 +112,12 @@ final class SequencerFixture implements SequencerClock {
                 .toList();
     }
 
+    List<ControlRecord> listControlRecords() {
+        return entries.stream()
+                .flatMap(entry -> LogFormat.decodeControl(entry.control()).stream())
+                .toList();
+    }
+
     void advanceClock(long micros) {
         nowMicros += micros;
         sequencer.resumeCommits(Sequencer.FOLD_SLICE_STEPS);

@@ -343,6 +343,8 @@ public final class PartitionReplica implements AutoCloseable {
                 tables.releaseDroppedTables(horizon);
             }
             case ControlRecord.HistoryHeld held -> horizon = horizon.withHolds(held.holds());
+            case ControlRecord.SlotHistoryHeld held ->
+                horizon = horizon.withHolds(horizon.getHolds().withSlot(held.slotName(), held.timestampsByTableId()));
             case ControlRecord.RangeStaged range ->
                 stages.openRange(Manifest.RangeEntry.create(range, partition), horizon.since());
             case ControlRecord.StageCommitted committed -> commitStage(committed.getLastPartId(), timestamp);
