@@ -1,10 +1,10 @@
 package dev.tidemark.commit.cluster;
 
-import dev.tidemark.commit.slot.PublishedTable;
-import dev.tidemark.core.ByteWriter;
 import dev.tidemark.commit.format.ChunkData;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.EncodedEffect;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.Codec;
@@ -61,13 +61,15 @@ public final class StateLimits {
     }
 
     /** A catalog of an earlier release may exceed the limit. It can be restored, upgraded and changed, but cannot grow otherwise. */
-    private static @Nullable SqlError findCatalogRefusal(Catalog current, Catalog next, List<PublishedTable> writtenTables, long changeBytes) {
+    private static @Nullable SqlError findCatalogRefusal(
+            Catalog current, Catalog next, List<PublishedTable> writtenTables, long changeBytes) {
         long writtenBytes = ByteWriter.countBytes(
                 writer -> writtenTables.forEach(table -> TABLE_CODEC.write(writer, table)), MAX_FEED_BYTES);
         if (writtenBytes > MAX_FEED_BYTES) {
             return SqlError.of(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can write to published tables under at most " + (MAX_FEED_BYTES >> 20) + " MiB of definitions");
+                    "a transaction can write to published tables under at most " + (MAX_FEED_BYTES >> 20)
+                            + " MiB of definitions");
         }
         long byteCount = measureDefinitions(next);
         if (byteCount > MAX_CATALOG_BYTES

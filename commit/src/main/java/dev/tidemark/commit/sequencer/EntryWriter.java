@@ -233,7 +233,8 @@ final class EntryWriter {
             commitStage(stage, timestamps.size() > 1 ? timestamps.getFirst() : null, result.corrections());
         }
         if (result.error() == null && request.newCatalog() != null) {
-            appendControl(new ControlRecord.CatalogChanged(normalizeCatalog(request.newCatalog()), request.writtenTables()));
+            appendControl(
+                    new ControlRecord.CatalogChanged(normalizeCatalog(request.newCatalog()), request.writtenTables()));
         }
         return timestamps;
     }

@@ -3,13 +3,13 @@ package dev.tidemark.commit.slot;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import dev.tidemark.core.codec.Codec;
-import com.google.common.collect.Sets;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.codec.Codec;
 import dev.tidemark.core.codec.Since;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
@@ -51,7 +51,8 @@ public record PublishedTable(
     private static final Codec<PublishedColumn> COLUMN_CODEC = Codec.of(PublishedColumn.class);
 
     /** The key is a hash of the encoding, because equal types and values may print differently. */
-    private static final Map<HashCode, PublishedColumn> COLUMNS_BY_HASH = new MapMaker().weakValues().makeMap();
+    private static final Map<HashCode, PublishedColumn> COLUMNS_BY_HASH =
+            new MapMaker().weakValues().makeMap();
 
     public PublishedTable {
         uniqueKeys = Objects.requireNonNullElse(uniqueKeys, List.of());
@@ -134,9 +135,20 @@ public record PublishedTable(
 
     /** Returns an equal table that shares its columns with other versions. */
     PublishedTable internColumns() {
-        List<PublishedColumn> shared = List.copyOf(Lists.transform(columns, column -> COLUMNS_BY_HASH.computeIfAbsent(
-                Hashing.sha256().hashBytes(COLUMN_CODEC.encode(column)), _ -> column)));
-        return new PublishedTable(id, name, shared, hasFullIdentity, addedKey, operationsByPublication, hasCopiedRows, uniqueKeys, statementTables);
+        List<PublishedColumn> shared = List.copyOf(Lists.transform(
+                columns,
+                column -> COLUMNS_BY_HASH.computeIfAbsent(
+                        Hashing.sha256().hashBytes(COLUMN_CODEC.encode(column)), _ -> column)));
+        return new PublishedTable(
+                id,
+                name,
+                shared,
+                hasFullIdentity,
+                addedKey,
+                operationsByPublication,
+                hasCopiedRows,
+                uniqueKeys,
+                statementTables);
     }
 
     public PublishedTable withCopiedRows() {
