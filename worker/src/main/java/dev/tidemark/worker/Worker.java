@@ -58,6 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements ReplicaLookup, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+    private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 256;
     private static final long MAX_LOG_LAG_ON_FULL_DISK_MICROS = TimeUnit.SECONDS.toMicros(10);
     /** The log retains the writes since the last checkpoint, which are about this much in 10 s of a bulk load. */
     private static final long LOW_SPACE_ALLOWANCE_BYTES = 256 << 20;
@@ -255,11 +256,14 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     }
 
     private int findBacklogLevel() {
-        return listOpenReplicas().stream()
+        List<PartitionReplica> replicas = listOpenReplicas();
+        int checkCount = replicas.stream()
+                .mapToInt(PartitionReplica::getQueuedCheckCount)
+                .sum();
+        return replicas.stream()
                 .flatMap(replica -> replica.getKeyspaces().stream())
                 .mapToInt(Keyspace::getBacklogLevel)
-                .max()
-                .orElse(0);
+                .reduce(checkCount / QUEUED_CHECKS_PER_BACKLOG_LEVEL, Math::max);
     }
 
     /**

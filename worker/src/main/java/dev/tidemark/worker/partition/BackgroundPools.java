@@ -9,9 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The threads, the memory limits and the disk space that the replicas of one worker share. Each kind of task has its own pool, so that a
  * long merge never delays a staged commit or a checkpoint. The queues are bounded by their producers: one task per
- * layer, staged table or replica, and staged chunks by {@link #reserveChunkMemory}.
+ * layer, staged table or replica, and staged chunks by {@link #reserveChunkMemory}. No budget counts a memtable after its flush, so
+ * a task that no statement waits for retains layers only while it runs.
  */
 public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
@@ -30,7 +29,6 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
 
     private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
-    private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 256;
     private static final long EXPEDITED_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Sorting chunks takes about this many times their size, with the buffers of one keyspace. */
@@ -45,11 +43,11 @@ public final class BackgroundPools implements AutoCloseable {
     final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
-    final ExecutorService builds;
+    private final ExecutorService builds;
     final ExecutorService catchUps;
     private final ExecutorService deletions;
-    /** A queued check keeps its layers on the disk, so it must not wait behind the build of an index. */
-    final ThreadPoolExecutor checks;
+    /** The changes that a queued check compares expire, so it must not wait behind the build of an index. */
+    private final ExecutorService checks;
 
     final BackgroundThrottle throttle;
     final MemoryPool statementMemory;
@@ -106,6 +104,16 @@ public final class BackgroundPools implements AutoCloseable {
         return deletions;
     }
 
+    /** Returns the threads that build new indexes and aggregates. */
+    public Executor getBuildPool() {
+        return builds;
+    }
+
+    /** Returns the threads that search for stale commits. */
+    public Executor getCheckPool() {
+        return checks;
+    }
+
     /** Sets the size of the rows of one partition up to which a range deletion changes the memtables of indexes and aggregates, and adds no layer. */
     public void setMaxSmallRangeBytes(long byteCount) {
         maxSmallRangeBytes = byteCount;
@@ -124,8 +132,7 @@ public final class BackgroundPools implements AutoCloseable {
     /** Tells whether small statements are running, so that bulk work should leave them most of the processors and of the disk. {@code backlogLevel} is the greatest of any replica. */
     public void setForegroundLoad(boolean isPresent, int backlogLevel) {
         hasForegroundLoad = isPresent;
-        throttle.updateLimit(
-                isPresent, Math.max(backlogLevel, checks.getQueue().size() / QUEUED_CHECKS_PER_BACKLOG_LEVEL));
+        throttle.updateLimit(isPresent, backlogLevel);
         // The apply thread would block once the queued sorts have reserved all of their memory.
         largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
     }
@@ -185,6 +192,11 @@ public final class BackgroundPools implements AutoCloseable {
         return unsortedBytes.addAndGet(byteCount) <= chunkMemoryBytes / 2;
     }
 
+    /** Returns whether such chunks take twice their share, so that even the smallest batches must be sorted. */
+    boolean hasExcessUnsortedBytes() {
+        return unsortedBytes.get() > chunkMemoryBytes;
+    }
+
     /** Accounts for chunks that wait to be derived or are being sorted. */
     void addQueuedChunkBytes(long byteCount) {
         queuedChunkBytes.addAndGet(byteCount);
@@ -202,13 +214,7 @@ public final class BackgroundPools implements AutoCloseable {
         return () -> chunkMemory.release(permits);
     }
 
-    private static ThreadPoolExecutor createBulkPool(String namePrefix, int threadCount) {
-        return new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                BulkThreads.createFactory(namePrefix));
+    private static ExecutorService createBulkPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(threadCount, BulkThreads.createFactory(namePrefix));
     }
 }

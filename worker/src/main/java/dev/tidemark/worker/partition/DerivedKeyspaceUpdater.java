@@ -4,7 +4,6 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.Coverage;
 import dev.tidemark.worker.store.RangeDeletion;
-import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivationBudget;
@@ -16,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -137,9 +135,10 @@ final class DerivedKeyspaceUpdater {
             derived.getKeyspace().addBaseLayer(List.of(), timestamp);
             return;
         }
-        RetainedLayers rows = Objects.requireNonNull(table.getKeyspace().retainLayers());
+        derived.getKeyspace().setQueuedBuildTimestamp(timestamp);
         tasks.executeWithOwnedRuns(
-                tasks.pools().builds, () -> createBuilder(table, derived).buildBaseLayer(rows, timestamp));
+                tasks.pools().getBuildPool(),
+                () -> createBuilder(table, derived).buildBaseLayer(timestamp));
     }
 
     /** Starts the catch-ups that can start, up to the applied {@code timestamp}, and returns whether there were any. */

@@ -18,6 +18,9 @@ import java.util.stream.LongStream;
 
 /** The stages that have chunks in this partition and are neither committed nor dropped. The apply thread changes them. */
 final class OpenStages {
+    /** A short row takes about this many times its size in the memtables of the rows and of the history. */
+    private static final int MEMTABLE_BYTES_PER_CHUNK_BYTE = 8;
+
     private final ReplicaTasks tasks;
     private final TableSet tables;
     /** By stage id and then by table id. */
@@ -25,6 +28,9 @@ final class OpenStages {
 
     /** The stages that delete a range, by id. They are not in {@link #stages}. */
     private final Map<Long, StagedRange> ranges = new ConcurrentHashMap<>();
+
+    /** The size of the chunks that the commits of the current entry have applied to memtables. */
+    private long appliedChunkBytes;
 
     OpenStages(
             ReplicaTasks tasks,
@@ -48,12 +54,19 @@ final class OpenStages {
         }
     }
 
+    void startEntry() {
+        appliedChunkBytes = 0;
+    }
+
     void appendChunk(PartitionRecord.Chunk chunk) {
         StoredTable table = tables.findWrittenTable(chunk.tableId());
         if (table != null && ranges.get(chunk.stageId()) instanceof StagedRange range) {
             range.appendCorrections(table, chunk.updates());
         } else if (table != null) {
             getOrCreateTable(chunk.stageId(), table).appendChunk(table, chunk.updates());
+            if (tasks.pools().hasExcessUnsortedBytes()) {
+                stages.values().forEach(stage -> stage.values().forEach(StagedTable::sortPendingChunks));
+            }
         }
     }
 
@@ -75,10 +88,10 @@ final class OpenStages {
     }
 
     /** Makes the stage visible at {@code timestamp} if it deletes a range, and returns whether that sealed a memtable. */
-    boolean commitRange(long stageId, long timestamp, long since) {
+    boolean commitRange(long stageId, long timestamp) {
         StagedRange range = ranges.remove(stageId);
         if (range != null && tables.findWrittenTable(range.getEntry().tableId()) instanceof StoredTable table) {
-            return tables.commitRange(table, range, timestamp, since);
+            return tables.commitRange(table, range, timestamp);
         }
         if (range != null) {
             range.drop();
@@ -129,23 +142,24 @@ final class OpenStages {
     }
 
     /**
-     * Applies the small tables of the stage like ordinary changes at {@code timestamp}, starts to sort the rest of the others
-     * for {@link #commitStage}, and returns the number of bytes that it applied.
+     * Applies the small tables of the stage like ordinary changes at {@code timestamp}, as far as they fit the memtables. It starts to
+     * sort the rest of the others for {@link #commitStage}, and returns the number of bytes that it applied.
      */
-    int prepareCommit(long stageId, long timestamp) {
-        int byteCount = 0;
+    long prepareCommit(long stageId, long timestamp) {
+        long initialBytes = appliedChunkBytes;
+        long maxBytes = tasks.pools().getMemtableLimitBytes() / MEMTABLE_BYTES_PER_CHUNK_BYTE;
         Map<Integer, StagedTable> stage = stages.getOrDefault(stageId, Map.of());
         for (Map.Entry<Integer, StagedTable> entry : stage.entrySet()) {
             StoredTable table = tables.findWrittenTable(entry.getKey());
-            List<Bytes> chunks = entry.getValue().takeSmallChunks();
+            List<Bytes> chunks = entry.getValue().takeSmallChunks(maxBytes - appliedChunkBytes);
             if (table != null && chunks != null) {
                 tables.applyChunks(table, chunks, timestamp);
                 stage.remove(entry.getKey());
-                byteCount += chunks.stream().mapToInt(Bytes::getLength).sum();
+                appliedChunkBytes += chunks.stream().mapToInt(Bytes::getLength).sum();
             }
         }
         stage.values().forEach(StagedTable::sortForCommit);
-        return byteCount;
+        return appliedChunkBytes - initialBytes;
     }
 
     /** Makes the stage visible at {@code timestamp}, and returns whether that added layers to this partition. It fails the replica if a chunk is missing. */

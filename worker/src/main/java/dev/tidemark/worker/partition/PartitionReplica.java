@@ -46,12 +46,12 @@ public final class PartitionReplica implements AutoCloseable {
     private PartitionReplica(ReplicaTasks tasks, Manifest manifest, RetainedCheckpoints retainedCheckpoints) {
         this.partition = manifest.partition();
         this.tasks = tasks;
-        this.tables = new TableSet(tasks, manifest);
+        this.horizon = manifest.horizon();
+        this.tables = new TableSet(tasks, manifest, this::getSince);
         this.stages = new OpenStages(tasks, tables, manifest.stages(), manifest.ranges());
         this.checkpointer = new Checkpointer(tasks, tables, stages, manifest, retainedCheckpoints);
         this.retainedCheckpoints = retainedCheckpoints;
         this.appliedTimestamp = manifest.timestamp();
-        this.horizon = manifest.horizon();
     }
 
     /**
@@ -128,6 +128,10 @@ public final class PartitionReplica implements AutoCloseable {
         return checkpointer.getMemtableBytes();
     }
 
+    public int getQueuedCheckCount() {
+        return tables.getQueuedCheckCount();
+    }
+
     public Collection<StoredTable> listTables() {
         return tables.listTables();
     }
@@ -180,6 +184,7 @@ public final class PartitionReplica implements AutoCloseable {
                 partition,
                 appliedTimestamp,
                 entry.previousTimestamp());
+        stages.startEntry();
         for (LogEntry.Section section : entry.sections()) {
             if (section.partition() == partition) {
                 LogFormat.decodeSection(section.data()).forEach(this::applyRecord);
@@ -189,7 +194,7 @@ public final class PartitionReplica implements AutoCloseable {
         for (ControlRecord record : controlRecords) {
             if (record instanceof ControlRecord.StageCommitted committed) {
                 commitFirstPart(committed);
-                if (stages.commitRange(committed.stageId(), entry.lastTimestamp(), horizon.since())) {
+                if (stages.commitRange(committed.stageId(), entry.lastTimestamp())) {
                     checkpointer.recordCommittedStage();
                 }
                 checkpointer.recordAppliedBytes(stages.prepareCommit(committed.getLastPartId(), entry.lastTimestamp()));
@@ -207,9 +212,9 @@ public final class PartitionReplica implements AutoCloseable {
             hasAdvancedRetention |= record instanceof ControlRecord.RetentionAdvanced;
         }
         if (hasUpgrade) {
-            tables.upgradeTables(horizon.since(), entry.lastTimestamp());
+            tables.upgradeTables(entry.lastTimestamp());
         }
-        tables.startChecks(horizon.since(), entry.lastTimestamp());
+        tables.startChecks(entry.lastTimestamp());
         tables.rebuildDamagedTables(entry.lastTimestamp());
         // These records arrive once a second.
         if (hasAdvancedRetention) {
@@ -288,7 +293,11 @@ public final class PartitionReplica implements AutoCloseable {
                 return;
             }
             tables.getKeyspaces().forEach((id, keyspace) -> {
-                Keyspace.Compaction compaction = keyspace.planCompaction(tables.getHorizon(id, horizon));
+                Horizon keyspaceHorizon = tables.getHorizon(id, horizon);
+                Keyspace.Compaction compaction = keyspace.planCompaction(keyspaceHorizon);
+                if (compaction == null) {
+                    compaction = keyspace.planHeldHistoryMerge(keyspaceHorizon, getSince());
+                }
                 if (compaction != null) {
                     tasks.executeMerge(compaction);
                 }

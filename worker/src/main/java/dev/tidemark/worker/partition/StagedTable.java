@@ -93,9 +93,9 @@ final class StagedTable {
                 .thenApply(_ -> captured.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Removes and returns all chunks if they are small and none has been sorted, and otherwise returns null. */
-    synchronized @Nullable List<Bytes> takeSmallChunks() {
-        return tryKeepUnsorted() ? takePendingChunks() : null;
+    /** Removes and returns all chunks if they are small, have at most {@code maxBytes} and none has been sorted, and otherwise returns null. */
+    synchronized @Nullable List<Bytes> takeSmallChunks(long maxBytes) {
+        return pendingBytes + referencedBytes <= maxBytes && tryKeepUnsorted() ? takePendingChunks() : null;
     }
 
     /**
@@ -158,6 +158,7 @@ final class StagedTable {
     private boolean tryKeepUnsorted() {
         if (!batches.isEmpty()
                 || pendingBytes + referencedBytes > MAX_UNSORTED_COMMIT_BYTES
+                || (referencedBytes > 0 && tasks.pools().hasExcessUnsortedBytes())
                 || !pendingReferences.stream().allMatch(ReferencedRows::hasAccessPath)) {
             return false;
         }
@@ -195,7 +196,8 @@ final class StagedTable {
         return tasks.pools().getSortPool(pendingBytes + referencedBytes);
     }
 
-    private void sortPendingChunks() {
+    /** Blocks while too many chunks wait for a thread. */
+    synchronized void sortPendingChunks() {
         sortPendingChunks(getSortPool());
     }
 

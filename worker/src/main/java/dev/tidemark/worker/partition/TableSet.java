@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +55,12 @@ final class TableSet {
             Map<Integer, Keyspace> keyspaces,
             Map<Integer, StoredTable> tablesByTargetId) {}
 
-    TableSet(ReplicaTasks tasks, Manifest manifest) {
+    /** {@code sinceSupplier} returns the oldest readable timestamp, on any thread. */
+    TableSet(ReplicaTasks tasks, Manifest manifest, LongSupplier sinceSupplier) {
         this.tasks = tasks;
         this.updater = new DerivedKeyspaceUpdater(tasks);
         this.damageReporter = new DamageReporter(tasks, manifest.staleCommits());
-        this.backgroundChecks = new BackgroundChecks(tasks, this::recordDamage);
+        this.backgroundChecks = new BackgroundChecks(tasks, sinceSupplier, this::recordDamage);
         this.isUpgraded = manifest.version() == Manifest.CURRENT_VERSION;
         bindTables(manifest.catalog(), Map.of(), manifest.keyspaces(), manifest.timestamp());
         state.tables().values().forEach(updater::resumeDeletions);
@@ -166,13 +168,13 @@ final class TableSet {
         return isUpgraded ? Manifest.CURRENT_VERSION : Manifest.UNVERIFIED_VERSION;
     }
 
-    /** Treats all tables as damaged, and searches their history since {@code since} for those that are. Only the first call has an effect. */
-    void upgradeTables(long since, long timestamp) {
+    /** Treats all tables as damaged, and searches their retained history for those that are. Only the first call has an effect. */
+    void upgradeTables(long timestamp) {
         if (!isUpgraded) {
             isUpgraded = true;
             damagedTableIds.addAll(state.tables().keySet());
             rebuildDamagedTables(timestamp);
-            state.tables().values().forEach(table -> backgroundChecks.checkHistory(table, since, timestamp));
+            state.tables().values().forEach(table -> backgroundChecks.checkHistory(table, timestamp));
         }
     }
 
@@ -207,9 +209,13 @@ final class TableSet {
         return damageReporter.listStaleCommits(getCatalog());
     }
 
-    /** Starts the checks that are due at {@code timestamp}, which ends an entry. {@code since} is the oldest readable timestamp. */
-    void startChecks(long since, long timestamp) {
-        backgroundChecks.startDueChecks(state.tables(), since, timestamp);
+    /** Starts the checks that are due at {@code timestamp}, which ends an entry. */
+    void startChecks(long timestamp) {
+        backgroundChecks.startDueChecks(state.tables(), timestamp);
+    }
+
+    int getQueuedCheckCount() {
+        return backgroundChecks.getQueuedCheckCount();
     }
 
     private void recordDamage(StoredTable table, long timestamp) {
@@ -230,11 +236,11 @@ final class TableSet {
         backgroundChecks.recordStage(table, timestamp);
     }
 
-    /** Deletes the range of {@code staged} at {@code timestamp}, and returns whether that sealed a memtable. {@code since} is the oldest readable timestamp. */
-    boolean commitRange(StoredTable table, StagedRange staged, long timestamp, long since) {
+    /** Deletes the range of {@code staged} at {@code timestamp}, and returns whether that sealed a memtable. */
+    boolean commitRange(StoredTable table, StagedRange staged, long timestamp) {
         RangeDeletion deletion = staged.getEntry().createDeletion(table, timestamp);
         StagedRange.Prepared prepared = staged.takePrepared(table);
-        backgroundChecks.checkRangeDeletion(table, deletion, staged.getEntry(), since);
+        backgroundChecks.checkRangeDeletion(table, deletion, staged.getEntry());
         boolean hasSealed = false;
         if (deletion.rowCount() != 0) {
             table.deleteRange(deletion);

@@ -176,6 +176,25 @@ final class CompactionPolicy {
         return List.of();
     }
 
+    /**
+     * Returns adjacent layers of a time-ordered keyspace up to {@code lastTimestamp}, among which enough are too large for {@link
+     * #selectSmallLayers}, or an empty list. Their merge is too large to be selected again.
+     */
+    static List<Layer> selectHeldLayers(List<Layer> stored, long lastTimestamp) {
+        int end = stored.size();
+        int mediumCount = 0;
+        for (int start = end - 1; start >= 0 && stored.get(start).getMaxTimestamp() <= lastTimestamp; start--) {
+            long byteCount = stored.get(start).getByteCount();
+            if (byteCount > MIN_SMALL_LAYER_COUNT * MAX_SMALL_LAYER_BYTES) {
+                end = start;
+                mediumCount = 0;
+            } else if (byteCount > MAX_SMALL_LAYER_BYTES && ++mediumCount == MIN_SMALL_LAYER_COUNT) {
+                return stored.subList(start, end);
+            }
+        }
+        return List.of();
+    }
+
     private static List<Layer> selectTier(List<Layer> candidates) {
         long totalBytes = getWeight(candidates.getFirst());
         int width = 1;

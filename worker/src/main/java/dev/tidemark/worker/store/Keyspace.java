@@ -42,7 +42,10 @@ public final class Keyspace {
     /** It is replaced whenever the sum of the immutable layers changes. */
     private volatile LayerSummary summary;
 
+    private boolean isSummaryBuildQueued;
+
     private volatile Coverage coverage;
+    private volatile long queuedBuildTimestamp = Coverage.NONE;
     private volatile boolean dropped;
     private volatile long rebuildRoomBytes = Long.MAX_VALUE;
     private volatile long rebuildNanos;
@@ -94,7 +97,16 @@ public final class Keyspace {
         return current.getCompleteSince() == Coverage.NONE && !current.isAbandoned();
     }
 
-    /** Returns the current layers, or null if the keyspace is dropped. */
+    /** Returns the timestamp at which a build that has not started will read the rows of the table, or {@link Coverage#NONE}. */
+    public long getQueuedBuildTimestamp() {
+        return queuedBuildTimestamp;
+    }
+
+    public void setQueuedBuildTimestamp(long timestamp) {
+        queuedBuildTimestamp = timestamp;
+    }
+
+    /** Returns the current layers, or null if the keyspace is dropped. They include memtables, so a task must not hold them while it is queued. */
     public synchronized @Nullable RetainedLayers retainLayers() {
         if (dropped) {
             return null;
@@ -342,8 +354,9 @@ public final class Keyspace {
             return null;
         }
         discardUnreadableRuns(horizon);
-        if (summary.tryStartBuild(layers.subList(1, layers.size()))) {
-            return createSummaryBuild(summary, layers.subList(1, layers.size()));
+        if (!isSummaryBuildQueued && summary.isBuildDue(layers.subList(1, layers.size()))) {
+            isSummaryBuildQueued = true;
+            return new Compaction(0, this::buildSummary);
         }
         if (coverage.getCompleteSince() != Coverage.NONE) {
             deletions = deletions.removePurged(layers, horizon.since());
@@ -358,6 +371,18 @@ public final class Keyspace {
             remaining = remaining.subList(newerCount, remaining.size());
         }
         return planMerge(remaining, coverage.since() != Coverage.NONE, horizon);
+    }
+
+    /** Returns the next merge of a history that a slot holds before {@code readerSince}, so that its files do not exhaust the node's mappings. */
+    public synchronized @Nullable Compaction planHeldHistoryMerge(Horizon horizon, long readerSince) {
+        if (dropped || !options.isTimeOrdered() || horizon.since() >= readerSince || !mergingLayers.isEmpty()) {
+            return null;
+        }
+        List<Layer> inputs = CompactionPolicy.selectHeldLayers(getStoredLayers(), readerSince);
+        long outputBytes = inputs.stream().mapToLong(Layer::getByteCount).sum();
+        return !inputs.isEmpty() && directory.tryClaimSpace(outputBytes, false)
+                ? createCompaction(inputs, false, horizon, outputBytes)
+                : null;
     }
 
     /** Returns how far the merges or the passes of range deletions are behind, for {@link BackgroundThrottle#updateLimit}. */
@@ -476,13 +501,20 @@ public final class Keyspace {
         summary = new LayerSummary(directory, memtable);
     }
 
-    private Compaction createSummaryBuild(LayerSummary target, List<Layer> inputs) {
-        RetainedLayers retained = Objects.requireNonNull(retainLayers());
-        return new Compaction(0, () -> {
-            try (retained) {
-                target.buildSums(inputs, options.kind());
+    private void buildSummary() {
+        LayerSummary target;
+        RetainedLayers retained;
+        synchronized (this) {
+            isSummaryBuildQueued = false;
+            target = summary;
+            if (dropped || !target.tryStartBuild(layers.subList(1, layers.size()))) {
+                return;
             }
-        });
+            retained = Objects.requireNonNull(retainLayers());
+        }
+        try (retained) {
+            target.buildSums(retained.layers().subList(1, retained.layers().size()), options.kind());
+        }
     }
 
     /** Returns the layers that are older than every memtable. */

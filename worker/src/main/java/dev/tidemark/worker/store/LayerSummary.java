@@ -44,6 +44,12 @@ final class LayerSummary {
 
     /** Returns true at most once, if {@link #buildSums} of {@code immutableLayers} is due. */
     synchronized boolean tryStartBuild(List<Layer> immutableLayers) {
+        boolean isDue = isBuildDue(immutableLayers);
+        isBuildStarted |= isDue;
+        return isDue;
+    }
+
+    synchronized boolean isBuildDue(List<Layer> immutableLayers) {
         long recordedScanCount = isBuildStarted ? 0 : scanCount.sum();
         if (recordedScanCount == 0) {
             return false;
@@ -51,9 +57,7 @@ final class LayerSummary {
         long entryCount = immutableLayers.stream()
                 .mapToLong(layer -> layer instanceof Memtable sealed ? sealed.getKeyCount() : layer.getEntryCount())
                 .sum();
-        isBuildStarted =
-                entryCount > 0 && entryCount <= Math.min(MAX_ENTRY_COUNT, recordedScanCount * ENTRIES_PER_SCAN);
-        return isBuildStarted;
+        return entryCount > 0 && entryCount <= Math.min(MAX_ENTRY_COUNT, recordedScanCount * ENTRIES_PER_SCAN);
     }
 
     /** Sums {@code immutableLayers}, unless the result would exceed the heap that the directory has left for small runs. */

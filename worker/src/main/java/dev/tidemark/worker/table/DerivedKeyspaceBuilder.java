@@ -13,6 +13,7 @@ import dev.tidemark.worker.store.DeltaBuffer;
 import dev.tidemark.worker.store.DeltaSorter;
 import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.DiskSpace;
+import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.Run;
@@ -66,9 +67,12 @@ public final class DerivedKeyspaceBuilder {
                 new DeltaSorter(directory, target.getKeyspace().getOptions(), new DeltaBuffer(0), SORT_BUFFER_BYTES);
     }
 
-    /** Builds the contents at {@code timestamp} from {@code rows}, and closes them. */
-    public void buildBaseLayer(RetainedLayers rows, long timestamp) {
-        try (rows) {
+    /** Builds the contents at {@code timestamp} from the rows, which {@link Keyspace#setQueuedBuildTimestamp} has kept readable. */
+    public void buildBaseLayer(long timestamp) {
+        try (RetainedLayers rows = table.retainLayers(table.getKeyspace())) {
+            target.getKeyspace().setQueuedBuildTimestamp(Coverage.NONE);
+            // A dropped keyspace has kept nothing readable.
+            isStopped = target.getKeyspace().isDropped();
             Cursor cursor = rows.openSnapshot(timestamp).openCursor();
             for (boolean found = cursor.seek(new byte[0]); found && !isStopped; found = cursor.next()) {
                 byte[] encoded = cursor.copyValue();

@@ -5,13 +5,15 @@ import dev.tidemark.core.Row;
 import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.DeltaLayer;
 import dev.tidemark.worker.store.DiffList;
+import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.RowRangeMatcher;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the retained changes of one table with the rows that they replaced. One thread at a time uses it. */
 public final class HistoryCheck implements AutoCloseable {
@@ -25,11 +27,20 @@ public final class HistoryCheck implements AutoCloseable {
     private final RetainedLayers rows;
     private final RetainedLayers history;
 
-    /** Retains the layers of {@code table} until {@link #close}. Apply thread only. */
+    /**
+     * Retains the layers of {@code table} until {@link #close}.
+     *
+     * @throws CancellationException if they have been dropped
+     */
     public HistoryCheck(StoredTable table) {
         this.table = table;
-        rows = Objects.requireNonNull(table.getKeyspace().retainLayers());
-        history = Objects.requireNonNull(table.getHistory().keyspace().retainLayers());
+        rows = table.retainLayers(table.getKeyspace());
+        try {
+            history = table.retainLayers(table.getHistory().keyspace());
+        } catch (CancellationException e) {
+            rows.close();
+            throw e;
+        }
     }
 
     /** Returns the timestamp of the first invalid one among the first {@code maxCount} changes in {@code (since, lastTimestamp]}. */
@@ -44,9 +55,9 @@ public final class HistoryCheck implements AutoCloseable {
      */
     public OptionalLong findInvalidStage(long since, long timestamp) {
         boolean hasMissedWrite = history.layers().stream()
-                .anyMatch(layer -> layer instanceof DeltaLayer stage
-                        && stage.timestamp() == timestamp
-                        && hasMissedWrite(stage, since));
+                .anyMatch(layer -> layer.getMinTimestamp() <= timestamp
+                        && timestamp <= layer.getMaxTimestamp()
+                        && hasMissedWrite(layer, since, timestamp));
         return hasMissedWrite
                 ? OptionalLong.of(timestamp)
                 : findInvalidChange(timestamp - 1, timestamp, SAMPLED_CHANGE_COUNT);
@@ -90,12 +101,23 @@ public final class HistoryCheck implements AutoCloseable {
         history.close();
     }
 
-    private boolean hasMissedWrite(DeltaLayer stage, long since) {
-        return findChange(since, stage.timestamp() - 1, MAX_WINDOW_CHANGE_COUNT, write -> {
+    private boolean hasMissedWrite(Layer stageLayer, long since, long timestamp) {
+        return findChange(since, timestamp - 1, MAX_WINDOW_CHANGE_COUNT, write -> {
                     byte[] key = ChangeHistory.getPrimaryKey(write);
-                    return stage.findDeltaSum(key) instanceof Cursor change && !isValid(key, change);
+                    return findStagedChange(stageLayer, key, timestamp) instanceof Cursor change
+                            && !isValid(key, change);
                 })
                 .isPresent();
+    }
+
+    /** {@code stageLayer} is the layer of the stage that committed at {@code timestamp}, or the result of its merge. */
+    private static @Nullable Cursor findStagedChange(Layer stageLayer, byte[] key, long timestamp) {
+        if (stageLayer instanceof DeltaLayer stage) {
+            return stage.findDeltaSum(key);
+        }
+        byte[] position = ChangeHistory.encodePosition(timestamp, key);
+        Cursor change = stageLayer.openCursor(0);
+        return change.seek(position) && change.compareKey(position) == 0 ? change : null;
     }
 
     private boolean isValid(byte[] key, Cursor change) {

@@ -53,11 +53,7 @@ public final class RangeRows implements AutoCloseable {
     public RangeRows(StoredTable table, RangeDeletion deletion, long timestamp) {
         this.deletion = deletion;
         this.timestamp = timestamp;
-        RetainedLayers retained = table.getKeyspace().retainLayers();
-        if (retained == null) {
-            throw new CancellationException("table " + table.getDefinition().name() + " was dropped");
-        }
-        rows = retained;
+        rows = table.retainLayers(table.getKeyspace());
         source = table.findRangeSource(deletion.range(), timestamp);
         sourceLayers = source == null ? null : source.getKeyspace().retainLayers();
     }

@@ -23,6 +23,7 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.KeyspaceOptions;
 import dev.tidemark.worker.store.RangeDeletion;
+import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,11 +116,25 @@ public final class StoredTable implements DeltaTarget {
         return horizon.limitSince(since);
     }
 
-    /** Returns {@code horizon}, or an earlier one if a derived keyspace has yet to read the rows of a range deletion. It applies to all but the history. */
+    /**
+     * Retains the layers of {@code keyspace}, which belongs to this table.
+     *
+     * @throws CancellationException if it has been dropped
+     */
+    RetainedLayers retainLayers(Keyspace keyspace) {
+        RetainedLayers layers = keyspace.retainLayers();
+        if (layers == null) {
+            throw new CancellationException("table " + definition.name() + " was dropped");
+        }
+        return layers;
+    }
+
+    /** Returns {@code horizon}, or an earlier one if a derived keyspace has yet to read the rows of its build or of a range deletion. It applies to all but the history. */
     public Horizon getRowHorizon(Horizon horizon) {
         Horizon limited = horizon;
         for (DerivedKeyspace derived : derivedKeyspaces) {
             Coverage coverage = derived.getKeyspace().getCoverage();
+            limited = limited.limitSince(derived.getKeyspace().getQueuedBuildTimestamp());
             if (!coverage.isAbandoned()) {
                 List<RangeDeletion> deferred =
                         rows.getDeletions().listBetween(coverage.getFirstMissingTimestamp() - 1, horizon.since());

@@ -135,14 +135,14 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
                 0));
         log.applyTo(replica);
         log.truncate(log.getLastTimestamp());
+        // A queued build needs a horizon that only the replica's own merges respect.
+        Conditions.waitUntil(() -> !replica.getDirectory().hasOwningTasks());
         replica.writeCheckpoint();
         for (Keyspace keyspace : replica.getKeyspaces()) {
             Stream.generate(() -> keyspace.planCompaction(horizon))
                     .takeWhile(Objects::nonNull)
                     .forEach(Keyspace.Compaction::run);
         }
-        // The check of a staged commit owns the layers that it compares, which may be inputs of these merges.
-        Conditions.waitUntil(() -> !replica.getDirectory().hasOwningTasks());
         replica.writeCheckpoint();
         replica.getDirectory().deleteUnpinnedRuns();
     }
