@@ -1,11 +1,14 @@
 package dev.tidemark.sql.catalog;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableMap;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.core.codec.Interned;
 import dev.tidemark.core.codec.Since;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All definitions at one point of the log.
+ * All definitions at one point of the log. The maps by id iterate in ascending order, so that plans and errors do not vary between catalogs.
  *
  * @param version increases by 1 with every change, and is negative in a {@linkplain #isPrivate private} catalog
  * @param nextId the id of the next object
@@ -60,14 +63,22 @@ public record Catalog(
     public Catalog {
         retiredNames = Objects.requireNonNullElse(retiredNames, Map.of());
         publications = Publications.NONE.equals(publications) ? null : publications;
-        sequences = Objects.requireNonNullElse(sequences, Map.of());
-        types = Objects.requireNonNullElse(types, Map.of());
+        views = sortById(views);
+        sequences = sortById(Objects.requireNonNullElse(sequences, Map.of()));
+        types = sortById(Objects.requireNonNullElse(types, Map.of()));
         comments = Objects.requireNonNullElse(comments, Map.of());
         privileges = Privileges.NONE.equals(privileges) ? null : privileges;
         if (!tables.containsKey(SystemTables.EXPIRING_OUTCOMES.id())) {
             tables = new TreeMap<>(tables);
             tables.put(SystemTables.EXPIRING_OUTCOMES.id(), SystemTables.EXPIRING_OUTCOMES);
         }
+        tables = sortById(tables);
+    }
+
+    private static <T> Map<Integer, T> sortById(Map<Integer, T> definitions) {
+        return Comparators.isInOrder(definitions.keySet(), Comparator.naturalOrder())
+                ? definitions
+                : ImmutableMap.copyOf(new TreeMap<>(definitions));
     }
 
     /** Creates a catalog without a cluster version. A successor of another one comes from {@link #withDefinitions}. */
@@ -177,7 +188,7 @@ public record Catalog(
         return table;
     }
 
-    /** Returns the tables that have a foreign key to the table {@code parentTableId}, which may be among them. */
+    /** Returns the tables that have a foreign key to the table {@code parentTableId}, which may be among them, in the order of their ids. */
     public List<TableDefinition> listChildTables(int parentTableId) {
         return tables.values().stream()
                 .filter(table -> table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentTableId))
