@@ -8,6 +8,9 @@ public final class Limits {
     /** Largest encoded row. */
     public static final int MAX_ROW_BYTES = 4 << 20;
 
+    /** Largest sum of the encoded unique keys of one row, each of which is stored as a further row. */
+    public static final int MAX_UNIQUE_KEY_BYTES_PER_ROW = 2 * MAX_ROW_BYTES;
+
     /** Most columns in one table or result. */
     public static final int MAX_COLUMN_COUNT = 1600;
 

@@ -54,11 +54,12 @@ public final class EffectBuilder {
     /**
      * Adds a row of {@link StatementPlan#source}, or with a negative {@code diff} retracts one.
      *
-     * @throws SqlException 54000, before it has any effect, if {@code output} writes a row that is too big
+     * @throws SqlException 54000, before it has any effect, if {@code output} writes a row or a unique key that is too big
      */
     public void addOutput(Row output, long diff) {
         if (targetTable != null && diff > 0 && targetTable.kind() != TableKind.RESTORING) {
             checkRowSize(output);
+            WriteExpansion.checkKeySizes(targetTable, output);
         }
         rowCount += diff;
         Row resultRow = targetTable == null ? output : WriteExpansion.findReturningRow(output);
@@ -76,6 +77,7 @@ public final class EffectBuilder {
         Row output = Row.of(oldRow, newRow, null);
         if (diff > 0) {
             checkRowSize(output);
+            WriteExpansion.checkKeySizes(table, output);
         }
         sideOperations = sideOperations.isEmpty() ? new Int2IntArrayMap() : sideOperations;
         sideOperations.put(table.id(), sideOperations.get(table.id()) | computeOperationBit(output));

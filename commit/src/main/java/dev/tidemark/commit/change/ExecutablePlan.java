@@ -55,6 +55,7 @@ public final class ExecutablePlan {
     private final boolean pointAccess;
     private final @Nullable KeyQuery keyQuery;
     private final long heapBytes;
+    private final long definitionBytes;
     private final @Nullable Catalog privateCatalog;
     private volatile @Nullable Bytes encoded;
     private volatile @Nullable PlanDigest digest;
@@ -64,8 +65,6 @@ public final class ExecutablePlan {
         Catalog readCatalog = PlanFootprint.restrictCatalog(ReturnedTables.extendCatalog(catalog, plan), plan.source());
         List<StatementPlan.Part> parts = plan instanceof StatementPlan.Write write ? write.parts() : List.of();
         privateCatalog = catalog.isPrivate() ? catalog : null;
-        heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
-                + (catalog.isPrivate() ? PlanFootprint.estimateCopyBytes(catalog) : 0);
         dataflow = DataflowPlan.compileStatement(plan, readCatalog, profile);
         partTables =
                 parts.stream().map(part -> catalog.getTable(part.tableId())).toList();
@@ -76,6 +75,11 @@ public final class ExecutablePlan {
                         partTables.stream(),
                         referenceRules == null ? Stream.empty() : referenceRules.getCascadeTables().stream())
                 .toList();
+        heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
+                + (referenceRules == null ? 0 : referenceRules.estimateHeapBytes())
+                + (catalog.isPrivate() ? PlanFootprint.estimateCopyBytes(catalog) : 0);
+        definitionBytes = PlanFootprint.estimateDefinitionBytes(
+                readCatalog, Stream.concat(Stream.ofNullable(targetTable), partTables.stream()));
         // SET CONSTRAINTS reads for the checks of other statements, and a blind write has only one table.
         readsTables = Plans.readsTables(plan.source())
                 || !parts.isEmpty()
@@ -130,6 +134,11 @@ public final class ExecutablePlan {
     /** Returns an estimate of the heap that this plan retains. */
     public long getHeapBytes() {
         return heapBytes;
+    }
+
+    /** Returns an estimate of the further heap that it retains alone once its catalog has been replaced. A cache must count that too. */
+    public long getDefinitionBytes() {
+        return definitionBytes;
     }
 
     public DataflowPlan getDataflow() {

@@ -2,15 +2,18 @@ package dev.tidemark.commit.change;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.DefinitionSizes;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Bounds and estimates the heap that a compiled plan retains. */
 public final class PlanFootprint {
@@ -28,6 +31,18 @@ public final class PlanFootprint {
     public static long estimateCopyBytes(Catalog catalog) {
         return (long) CATALOG_ENTRY_BYTES
                 * (catalog.tables().size() + catalog.views().size());
+    }
+
+    /** Returns the size of the definitions in {@code readCatalog} and of {@code writtenTables}. */
+    static long estimateDefinitionBytes(Catalog readCatalog, Stream<TableDefinition> writtenTables) {
+        Map<Integer, TableDefinition> tables = new HashMap<>(readCatalog.tables());
+        writtenTables.forEach(table -> tables.put(table.id(), table));
+        return tables.values().stream()
+                        .mapToLong(DefinitionSizes::estimateHeapBytes)
+                        .sum()
+                + readCatalog.views().values().stream()
+                        .mapToLong(DefinitionSizes::estimateHeapBytes)
+                        .sum();
     }
 
     /** Returns the part of {@code catalog} that {@code plan} reads. Operators that are compiled on first use retain their catalog. */

@@ -4,8 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -58,6 +60,61 @@ public final class WriteExpansion {
                         new TableUpdate(constraint.keyTableId(), KeyCodec.encodeRow(newKeyRow), newKeyRow, diff, true));
             }
         }
+    }
+
+    /**
+     * Throws 54000 if {@code output} gives a row of {@code table} unique keys that are too big, because each is stored as a row of its key
+     * table. A write may keep the stored keys of a row that exceed the limits, but not enlarge them.
+     */
+    static void checkKeySizes(TableDefinition table, Row output) {
+        List<TableDefinition.UniqueConstraint> constraints = table.uniqueConstraints();
+        if (!(output.get(StatementPlan.Write.NEW_ROW) instanceof Row newRow)
+                || !mayHaveLargeKeys(constraints, newRow)) {
+            return;
+        }
+        Row oldRow = (Row) output.get(StatementPlan.Write.OLD_ROW);
+        long totalBytes = 0;
+        for (TableDefinition.UniqueConstraint constraint : constraints) {
+            int keyBytes = measureUniqueKey(table, newRow, constraint);
+            if (keyBytes > Limits.MAX_ROW_BYTES && keyBytes > measureUniqueKey(table, oldRow, constraint)) {
+                throw createSizeError(
+                        "key of unique constraint \"" + constraint.name() + "\" is", keyBytes, Limits.MAX_ROW_BYTES);
+            }
+            totalBytes += keyBytes;
+        }
+        if (totalBytes > Limits.MAX_UNIQUE_KEY_BYTES_PER_ROW
+                && totalBytes
+                        > constraints.stream()
+                                .mapToLong(constraint -> measureUniqueKey(table, oldRow, constraint))
+                                .sum()) {
+            throw createSizeError(
+                    "unique keys of a row of table \"" + table.name() + "\" are",
+                    totalBytes,
+                    Limits.MAX_UNIQUE_KEY_BYTES_PER_ROW);
+        }
+    }
+
+    /** A key of plain columns is no larger than its row. */
+    private static boolean mayHaveLargeKeys(List<TableDefinition.UniqueConstraint> constraints, Row row) {
+        for (TableDefinition.UniqueConstraint constraint : constraints) {
+            if (constraint.isComputed()) {
+                return true;
+            }
+        }
+        return (long) constraints.size() * row.getEncoded().length > Limits.MAX_ROW_BYTES;
+    }
+
+    private static int measureUniqueKey(
+            TableDefinition table, @Nullable Row row, TableDefinition.UniqueConstraint constraint) {
+        return projectUniqueKey(table, row, constraint) instanceof Row key ? key.getEncoded().length : 0;
+    }
+
+    private static SqlException createSizeError(String subject, long byteCount, int maxBytes) {
+        return SqlError.of(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        subject + " too big: size " + byteCount + ", maximum size " + maxBytes)
+                .withHint("Index a hash of the value, such as md5().")
+                .toException();
     }
 
     /** Returns the RETURNING row in {@code output}, if the statement has one. */

@@ -1,6 +1,8 @@
 package dev.tidemark.commit.reference;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
@@ -29,15 +31,30 @@ import org.jspecify.annotations.Nullable;
  * <p>A parent row that loses its key, or changes its representation, gives the {@link Group} of that key's children an <em>assignment</em>. The outcome of a child
  * follows from the assignments of its groups, and may give further groups one. After a change, it first retracts every outcome that
  * depends on it, and then derives them again. Counting the reasons of each outcome would not do, because rows can reference each other.
+ *
+ * <p>It retains children only as encodings, because a {@link Row} keeps its decoded values, which may take many times as much heap.
  */
 final class Cascades {
-    private static final int GROUP_BYTES = 256;
-    private static final int ROW_BYTES = 192;
+    /** This object and its collections while they are empty. */
+    private static final int INSTANCE_BYTES = 640;
+
+    private static final int LINK_BYTES = 384;
+    private static final int GROUP_BYTES = 512;
+
+    /** A child with its entries in a group, the changed children and the outcomes, without its encoding. */
+    private static final int ROW_BYTES = 256;
+
+    private static final int OUTCOME_BYTES = 64;
+    private static final int ERROR_BYTES = 256;
 
     /** Keys that reference each other in a cycle could pass their new values around forever. */
     private static final int MAX_REVISIONS_PER_ROW = 64;
 
-    private final List<LinkGroups> links = new ArrayList<>();
+    private final List<Link> links;
+
+    /** Has a link from its first group on. */
+    private final Map<Link, LinkGroups> groupsByLink = new LinkedHashMap<>();
+
     private final StatementContext context;
     private final MemoryContext memory;
     private final ReferenceEnforcer.ChangeSink sink;
@@ -46,7 +63,7 @@ final class Cascades {
     private Set<Group> changedGroups = new LinkedHashSet<>();
     private Set<Child> changedChildren = new LinkedHashSet<>();
 
-    private record Child(TableDefinition table, Row row) {
+    private record Child(TableDefinition table, Bytes row) {
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Child child && table.id() == child.table.id() && row.equals(child.row);
@@ -59,7 +76,17 @@ final class Cascades {
     }
 
     /** The error of a child, or else its new version, which is null if it is deleted. */
-    private record Outcome(@Nullable Row newRow, @Nullable SqlError error) {}
+    private record Outcome(@Nullable Bytes newRow, @Nullable SqlError error) {
+        long estimateHeapBytes() {
+            if (error != null) {
+                return ERROR_BYTES
+                        + 2L
+                                * (error.message().length()
+                                        + Strings.nullToEmpty(error.detail()).length());
+            }
+            return newRow == null ? 0 : OUTCOME_BYTES + newRow.getLength();
+        }
+    }
 
     private record LinkGroups(Link link, Map<Key, Group> groups, Set<Key> loadedKeys) {}
 
@@ -75,7 +102,7 @@ final class Cascades {
 
         /** The statement's own differences, and the other rows once the group is loaded. */
         @Nullable
-        Multiset<Row> rows;
+        Multiset<Bytes> rows;
 
         /** The own assignment that the outcomes reflect. */
         @Nullable
@@ -111,48 +138,49 @@ final class Cascades {
 
     /** {@code sink} receives the derived changes and their retractions. */
     Cascades(List<Link> links, StatementContext context, MemoryContext memory, ReferenceEnforcer.ChangeSink sink) {
-        links.forEach(link -> this.links.add(new LinkGroups(link, new HashMap<>(), new HashSet<>())));
+        this.links = links;
         this.context = context;
         this.memory = memory;
         this.sink = sink;
+        memory.addBytes(INSTANCE_BYTES);
     }
 
     /** Adds one of the statement's own changes, or with a negative {@code diff} retracts one. */
     void addChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
         addAssignments(tableId, oldRow, newRow, diff, true);
-        for (LinkGroups owner : links) {
-            if (owner.link().getChild().id() == tableId) {
-                addOwnRow(owner, oldRow, -diff);
-                addOwnRow(owner, newRow, diff);
+        for (Link link : links) {
+            if (link.getChildId() == tableId) {
+                addOwnRow(link, oldRow, -diff);
+                addOwnRow(link, newRow, diff);
             }
         }
     }
 
-    private void addOwnRow(LinkGroups owner, @Nullable Row row, long diff) {
-        if (row != null && owner.link().findChildKey(row) instanceof Key key) {
-            addRow(getGroup(owner, key), row, diff);
+    private void addOwnRow(Link link, @Nullable Row row, long diff) {
+        if (row != null && link.findChildKey(row) instanceof Key key) {
+            addRow(getGroup(link, key), row, diff);
         }
     }
 
     private void addRow(Group group, Row row, long diff) {
         group.rows = Objects.requireNonNullElseGet(group.rows, Multiset::new);
         int previousCount = group.rows.getDistinctCount();
-        group.rows.add(row, diff);
-        memory.addBytes((group.rows.getDistinctCount() - previousCount) * (ROW_BYTES + 4L * row.getEncoded().length));
+        Bytes encoded = Bytes.wrap(row.getEncoded());
+        group.rows.add(encoded, diff);
+        memory.addBytes((long) (group.rows.getDistinctCount() - previousCount) * (ROW_BYTES + encoded.getLength()));
         if (group.isLoaded()) {
-            changedChildren.add(new Child(group.owner.link().getChild(), row));
+            changedChildren.add(new Child(group.owner.link().getChild(), encoded));
         }
     }
 
     private void addAssignments(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff, boolean isOwn) {
-        for (LinkGroups owner : links) {
-            Link link = owner.link();
+        for (Link link : links) {
             ForeignKey.ReferentialAction action = link.getAction(newRow);
             if (link.getForeignKey().parentTableId() == tableId
                     && action.changesChildren()
                     && link.findParentKey(oldRow) instanceof Key key
                     && !key.isIdenticalTo(link.findParentKey(newRow))) {
-                Group group = getGroup(owner, key);
+                Group group = getGroup(link, key);
                 addConsolidated(
                         isOwn ? group.ownAssignments : group.derivedAssignments,
                         link.computeAssignment(action, newRow),
@@ -170,7 +198,11 @@ final class Cascades {
         }
     }
 
-    private Group getGroup(LinkGroups owner, Key key) {
+    private Group getGroup(Link link, Key key) {
+        LinkGroups owner = groupsByLink.computeIfAbsent(link, _ -> {
+            memory.addBytes(LINK_BYTES);
+            return new LinkGroups(link, new HashMap<>(), new HashSet<>());
+        });
         return owner.groups().computeIfAbsent(key, _ -> {
             memory.addBytes(GROUP_BYTES + key.estimateHeapBytes());
             return new Group(owner, key);
@@ -179,13 +211,13 @@ final class Cascades {
 
     /** Applies the changes in {@code (afterTimestamp, timestamp]} to the rows that it has read. */
     void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
-        for (LinkGroups owner : links) {
+        for (LinkGroups owner : groupsByLink.values()) {
             if (!owner.loadedKeys().isEmpty()) {
                 owner.link()
                         .getChildren()
                         .readRowChanges(source, owner.loadedKeys(), afterTimestamp, timestamp, (key, update) -> {
                             if (owner.loadedKeys().contains(key)) {
-                                addRow(getGroup(owner, key), update.row(), update.diff());
+                                addRow(getGroup(owner.link(), key), update.row(), update.diff());
                             }
                         });
             }
@@ -240,19 +272,19 @@ final class Cascades {
     }
 
     private void loadGroups(DataSource source, long timestamp, Runnable checkpoint) {
-        Map<Link, List<Group>> groupsByLink = new LinkedHashMap<>();
+        Map<Link, List<Group>> unloadedGroups = new LinkedHashMap<>();
         for (Group group : changedGroups) {
             if (group.findAssignment() != null && !group.isLoaded()) {
-                groupsByLink
+                unloadedGroups
                         .computeIfAbsent(group.owner.link(), _ -> new ArrayList<>())
                         .add(group);
             }
         }
-        groupsByLink.forEach((link, groups) -> {
+        unloadedGroups.forEach((link, groups) -> {
             LinkGroups owner = groups.getFirst().owner;
             List<Key> keys = groups.stream().map(group -> group.key).toList();
             link.getChildren().readRows(source, keys, timestamp, (key, update) -> {
-                addRow(getGroup(owner, key), update.row(), update.diff());
+                addRow(getGroup(link, key), update.row(), update.diff());
                 checkpoint.run();
             });
             owner.loadedKeys().addAll(keys);
@@ -262,9 +294,11 @@ final class Cascades {
     /** Returns null if the child does not change, or no longer exists. A deletion precedes any other assignment. */
     private @Nullable Outcome computeOutcome(Child child) {
         List<Group> groups = new ArrayList<>(1);
-        for (LinkGroups owner : links) {
-            if (owner.link().getChild().id() == child.table().id()
-                    && owner.link().findChildKey(child.row()) instanceof Key key
+        Row row = decodeRow(child.row());
+        for (Link link : links) {
+            if (link.getChildId() == child.table().id()
+                    && groupsByLink.get(link) instanceof LinkGroups owner
+                    && link.findChildKey(row) instanceof Key key
                     && owner.groups().get(key) instanceof Group group
                     && group.findAssignment() instanceof Row assignment
                     && group.isLoaded()
@@ -277,14 +311,13 @@ final class Cascades {
             }
         }
         try {
-            Row row = child.row();
             for (Group group : groups) {
                 row = group.owner.link().assignKey(row, Objects.requireNonNull(group.findAssignment()), context);
             }
             for (Group group : groups) {
                 group.owner.link().checkChild(row, context);
             }
-            return groups.isEmpty() ? null : new Outcome(row, null);
+            return groups.isEmpty() ? null : new Outcome(Bytes.wrap(row.getEncoded()), null);
         } catch (SqlException e) {
             e.throwIfAbort();
             return new Outcome(null, e.getError());
@@ -303,14 +336,19 @@ final class Cascades {
         if (outcome == null) {
             return;
         }
+        memory.addBytes(diff * outcome.estimateHeapBytes());
         if (outcome.error() != null) {
             errors.add(outcome.error(), diff);
             return;
         }
-        memory.addBytes(
-                outcome.newRow() == null ? 0 : diff * 4 * outcome.newRow().getEncoded().length);
-        addAssignments(child.table().id(), child.row(), outcome.newRow(), diff, false);
-        sink.addChange(child.table(), child.row(), outcome.newRow(), diff);
+        Row oldRow = decodeRow(child.row());
+        Row newRow = outcome.newRow() == null ? null : decodeRow(outcome.newRow());
+        addAssignments(child.table().id(), oldRow, newRow, diff, false);
+        sink.addChange(child.table(), oldRow, newRow, diff);
+    }
+
+    private static Row decodeRow(Bytes encoded) {
+        return Row.wrapEncoded(encoded.getArray());
     }
 
     Multiset<SqlError> getErrors() {

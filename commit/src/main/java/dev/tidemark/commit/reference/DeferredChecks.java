@@ -37,9 +37,7 @@ public final class DeferredChecks {
             for (LinkCheck check : checks) {
                 Link link = check.getLink();
                 merged.computeIfAbsent(
-                                List.of(
-                                        link.getChild().id(),
-                                        link.getForeignKey().name()),
+                                List.of(link.getChildId(), link.getForeignKey().name()),
                                 _ -> new LinkCheck(link, memory))
                         .addDeferredKeys(check);
             }

@@ -10,6 +10,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -60,10 +61,12 @@ final class KeyLookup {
         return createRead(keys).withReduction(counting);
     }
 
-    /** Passes numbers of rows to {@code consumer}, whose sum for each of {@code keys} is its count at {@code timestamp}. */
+    /** Passes each of {@code keys} to {@code consumer} with its count at {@code timestamp}, unless its read fails. */
     void readCounts(DataSource source, Collection<Key> keys, long timestamp, ObjLongConsumer<Key> consumer) {
         for (List<Key> batch : splitKeys(keys)) {
-            source.read(createCountingRead(batch), timestamp).drain(update -> passCount(update, consumer));
+            Object2LongOpenHashMap<Key> counts = new Object2LongOpenHashMap<>();
+            source.read(createCountingRead(batch), timestamp).drain(update -> passCount(update, counts::addTo));
+            batch.forEach(key -> consumer.accept(key, counts.getLong(key)));
         }
     }
 

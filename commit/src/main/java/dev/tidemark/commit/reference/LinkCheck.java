@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,14 @@ import org.jspecify.annotations.Nullable;
  * changes, which are read only if the result depends on them, and the differences that the changes make.
  */
 final class LinkCheck {
+    /** This object and its collections while they are small. */
+    private static final int CHECK_BYTES = 640;
+
     private static final int ENTRY_BYTES = 128;
+
+    // The charges of a WorkBudget, which bound the memory of a fold too.
+    private static final int CHECK_STEPS = 32;
+    private static final int ENTRY_STEPS = 8;
 
     private final Link link;
     private final MemoryContext memory;
@@ -66,37 +75,44 @@ final class LinkCheck {
         this.memory = memory;
         parents = new Counts(link.getParents());
         children = new Counts(link.getChildren());
+        WorkBudget.chargeActive(CHECK_STEPS);
+        memory.addBytes(CHECK_BYTES);
     }
 
     Link getLink() {
         return link;
     }
 
-    /** Adds a change of a row of the table {@code tableId}, or with a negative {@code diff} retracts one. */
-    void addChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
-        if (tableId == link.getChild().id()) {
+    /**
+     * Adds a change of a row of the table {@code tableId}, or with a negative {@code diff} retracts one.
+     *
+     * @param check returns the check of {@code link}, and is called only if the change affects a key
+     */
+    static void addChange(
+            Link link, Supplier<LinkCheck> check, int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
+        if (tableId == link.getChildId()) {
             Key oldKey = link.findChildKey(oldRow);
             Key newKey = link.findChildKey(newRow);
             if (oldKey != null && !oldKey.equals(newKey)) {
-                markEntry(oldKey).removedChildCount += diff;
+                check.get().markEntry(oldKey).removedChildCount += diff;
             }
             if (newKey != null && !newKey.equals(oldKey)) {
-                markEntry(newKey).addedChildCount += diff;
+                check.get().markEntry(newKey).addedChildCount += diff;
             }
         }
         if (tableId == link.getForeignKey().parentTableId()) {
             Key oldKey = link.findParentKey(oldRow);
             Key newKey = link.findParentKey(newRow);
             if (oldKey != null && !oldKey.equals(newKey)) {
-                markEntry(oldKey).parentDifference -= diff;
+                check.get().markEntry(oldKey).parentDifference -= diff;
             }
             if (oldKey != null
                     && link.getAction(newRow) == ForeignKey.ReferentialAction.RESTRICT
                     && !oldKey.isIdenticalTo(newKey)) {
-                markEntry(oldKey).restrictedCount += diff;
+                check.get().markEntry(oldKey).restrictedCount += diff;
             }
             if (newKey != null && !newKey.equals(oldKey)) {
-                markEntry(newKey).parentDifference += diff;
+                check.get().markEntry(newKey).parentDifference += diff;
             }
         }
     }
@@ -115,6 +131,7 @@ final class LinkCheck {
     private Entry markEntry(Key key) {
         Entry entry = entries.get(key);
         if (entry == null) {
+            WorkBudget.chargeActive(ENTRY_STEPS);
             entry = new Entry(key);
             entries.put(key, entry);
             memory.addBytes(ENTRY_BYTES + key.estimateHeapBytes());
@@ -235,9 +252,7 @@ final class LinkCheck {
         /** A read that fails leaves its keys unknown. */
         void readCounts(DataSource source, List<Key> keys, long timestamp) {
             if (!keys.isEmpty()) {
-                Object2LongOpenHashMap<Key> found = new Object2LongOpenHashMap<>();
-                lookup.readCounts(source, keys, timestamp, found::addTo);
-                keys.forEach(key -> counts.put(key, found.getLong(key)));
+                lookup.readCounts(source, keys, timestamp, counts::put);
             }
         }
 

@@ -5,6 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.WorkBudget;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
@@ -24,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  * sees them, without its own changes.
  */
 public final class ReferenceEnforcer implements AutoCloseable {
-    private final List<LinkCheck> checks = new ArrayList<>();
+    /** This object and its memory context. A transaction keeps them for each of its statements. */
+    private static final int ENFORCER_BYTES = 160;
+
+    private final List<Link> links;
+
+    /** By the index of the link, from its first affected key on. */
+    private final @Nullable LinkCheck[] checks;
+
     private final @Nullable Cascades cascades;
     private final Map<Integer, CascadedInsertions> insertionsByTableId = new HashMap<>(0);
     private final MemoryContext memory;
@@ -40,29 +48,25 @@ public final class ReferenceEnforcer implements AutoCloseable {
             ReferenceRules rules, StatementContext context, DataflowLimits limits, ChangeSink cascadeSink) {
         memory = limits.memory().createChild();
         maxBytes = limits.maxStatementBytes();
-        rules.getLinks().forEach(link -> checks.add(new LinkCheck(link, memory)));
+        links = rules.getLinks();
+        checks = new LinkCheck[links.size()];
+        memory.addBytes(ENFORCER_BYTES + (long) Long.BYTES * checks.length);
         rules.getInsertedCascadeTables()
                 .forEach(table -> insertionsByTableId.put(table.id(), new CascadedInsertions(memory)));
         cascades = rules.getCascadeTables().isEmpty()
                 ? null
-                : new Cascades(
-                        rules.getLinks().stream().filter(Link::changesChildren).toList(),
-                        context,
-                        memory,
-                        (table, oldRow, newRow, diff) -> {
-                            checks.forEach(check -> check.addChange(table.id(), oldRow, newRow, diff));
-                            if (insertionsByTableId.get(table.id()) instanceof CascadedInsertions insertions) {
-                                insertions.addDerivedChange(oldRow, newRow, diff);
-                            }
-                            cascadeSink.addChange(table, oldRow, newRow, diff);
-                        });
+                : new Cascades(rules.getCascadingLinks(), context, memory, (table, oldRow, newRow, diff) -> {
+                    addCheckedChange(table.id(), oldRow, newRow, diff);
+                    if (insertionsByTableId.get(table.id()) instanceof CascadedInsertions insertions) {
+                        insertions.addDerivedChange(oldRow, newRow, diff);
+                    }
+                    cascadeSink.addChange(table, oldRow, newRow, diff);
+                });
     }
 
     /** Adds one of the statement's own changes, or with a negative {@code diff} retracts one. */
     public void addChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
-        for (LinkCheck check : checks) {
-            check.addChange(tableId, oldRow, newRow, diff);
-        }
+        addCheckedChange(tableId, oldRow, newRow, diff);
         if (cascades != null) {
             cascades.addChange(tableId, oldRow, newRow, diff);
             if (insertionsByTableId.get(tableId) instanceof CascadedInsertions insertions) {
@@ -77,6 +81,23 @@ public final class ReferenceEnforcer implements AutoCloseable {
         return insertionsByTableId.get(tableId) instanceof CascadedInsertions insertions
                 ? insertions.listRows()
                 : List.of();
+    }
+
+    private void addCheckedChange(int tableId, @Nullable Row oldRow, @Nullable Row newRow, long diff) {
+        WorkBudget.chargeActive(checks.length);
+        for (int index = 0; index < checks.length; index++) {
+            int linkIndex = index;
+            LinkCheck.addChange(links.get(index), () -> getOrCreateCheck(linkIndex), tableId, oldRow, newRow, diff);
+        }
+    }
+
+    private LinkCheck getOrCreateCheck(int linkIndex) {
+        LinkCheck check = checks[linkIndex];
+        if (check == null) {
+            check = new LinkCheck(links.get(linkIndex), memory);
+            checks[linkIndex] = check;
+        }
+        return check;
     }
 
     private void checkMemory() {
@@ -111,7 +132,7 @@ public final class ReferenceEnforcer implements AutoCloseable {
 
     /** Returns the first violation of the changes so far. Of a foreign key that satisfies {@code isDeferred}, only RESTRICT counts. */
     public @Nullable SqlError findViolation(DataSource source, long timestamp, Predicate<ForeignKey> isDeferred) {
-        for (LinkCheck check : checks) {
+        for (LinkCheck check : getChecks()) {
             if (check.findViolation(
                             source, timestamp, isDeferred.test(check.getLink().getForeignKey()))
                     instanceof SqlError error) {
@@ -121,13 +142,20 @@ public final class ReferenceEnforcer implements AutoCloseable {
         return null;
     }
 
+    /** Returns the checks of the links whose keys the changes have affected. */
     List<LinkCheck> getChecks() {
-        return checks;
+        List<LinkCheck> created = new ArrayList<>();
+        for (LinkCheck check : checks) {
+            if (check != null) {
+                created.add(check);
+            }
+        }
+        return created;
     }
 
     /** Adds the reads of parents that the checks will make unless one fails, for prefetching. */
     public void collectParentReads(List<ReadSpec> reads) {
-        for (LinkCheck check : checks) {
+        for (LinkCheck check : getChecks()) {
             if (check.findParentRead() instanceof ReadSpec read) {
                 reads.add(read);
             }
@@ -136,7 +164,7 @@ public final class ReferenceEnforcer implements AutoCloseable {
 
     /** Applies the changes in {@code (afterTimestamp, timestamp]} to what it has read. */
     public void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
-        checks.forEach(check -> check.advanceTimestamp(source, afterTimestamp, timestamp));
+        getChecks().forEach(check -> check.advanceTimestamp(source, afterTimestamp, timestamp));
         if (cascades != null) {
             cascades.advanceTimestamp(source, afterTimestamp, timestamp);
         }
@@ -144,7 +172,7 @@ public final class ReferenceEnforcer implements AutoCloseable {
 
     /** Makes the next checks read again. The statement must only insert rows, so that it has no cascades. */
     public void forgetReads() {
-        checks.forEach(LinkCheck::forgetReads);
+        getChecks().forEach(LinkCheck::forgetReads);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.commit.reference;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.ForeignKey.ReferentialAction;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,7 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The foreign keys that a write can violate or trigger, directly or through cascades. It is immutable. */
 public final class ReferenceRules {
+    /** By the identity of the catalog, which the values must not reference. */
+    private static final LoadingCache<Catalog, CompiledKeys> COMPILED_KEYS = Caffeine.newBuilder()
+            .weakKeys()
+            .executor(Runnable::run)
+            .build(_ -> new CompiledKeys(new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
+
     private final List<Link> links = new ArrayList<>();
+    private final List<Link> cascadingLinks;
     private final Map<Integer, TableDefinition> cascadeTables = new TreeMap<>();
 
     private final List<TableDefinition> insertedCascadeTables;
@@ -39,10 +49,14 @@ public final class ReferenceRules {
 
     private record LinkId(int childTableId, String name) {}
 
+    /** What all statements of one catalog share. */
+    private record CompiledKeys(Map<LinkId, Link> links, Map<Integer, ReferenceRules> insertRulesByTableId) {}
+
     private ReferenceRules(List<Footprint> writes, List<Integer> ignoredChildIds, Catalog catalog) {
         Map<LinkId, Link> found = new LinkedHashMap<>();
-        BiConsumer<TableDefinition, ForeignKey> addLink = (child, key) ->
-                found.computeIfAbsent(new LinkId(child.id(), key.name()), _ -> new Link(key, child, catalog));
+        BiConsumer<TableDefinition, ForeignKey> addLink = (child, key) -> found.computeIfAbsent(
+                new LinkId(child.id(), key.name()),
+                id -> COMPILED_KEYS.get(catalog).links().computeIfAbsent(id, _ -> new Link(key, child, catalog)));
         List<Footprint> footprints = new ArrayList<>(writes);
         for (int index = 0; index < footprints.size(); index++) {
             Footprint footprint = footprints.get(index);
@@ -79,6 +93,7 @@ public final class ReferenceRules {
                                 .anyMatch(write ->
                                         write.deletes() && write.table().id() == table.id()))
                 .toList();
+        cascadingLinks = links.stream().filter(Link::changesChildren).toList();
     }
 
     /** Returns null if no execution of {@code write} has anything to enforce. */
@@ -99,7 +114,13 @@ public final class ReferenceRules {
     public static @Nullable ReferenceRules findInsertRules(TableDefinition table, Catalog catalog) {
         return table.foreignKeys().isEmpty()
                 ? null
-                : findRules(List.of(new Footprint(table, true, false, List.of())), List.of(), catalog);
+                : COMPILED_KEYS
+                        .get(catalog)
+                        .insertRulesByTableId()
+                        .computeIfAbsent(
+                                table.id(),
+                                _ -> findRules(
+                                        List.of(new Footprint(table, true, false, List.of())), List.of(), catalog));
     }
 
     private static @Nullable ReferenceRules findRules(
@@ -160,6 +181,16 @@ public final class ReferenceRules {
         return links;
     }
 
+    /** Returns the links that have CASCADE or SET NULL. */
+    List<Link> getCascadingLinks() {
+        return cascadingLinks;
+    }
+
+    /** Includes the shared links, which only the plan retains once the catalog has changed. */
+    public long estimateHeapBytes() {
+        return links.stream().mapToLong(Link::estimateHeapBytes).sum();
+    }
+
     public boolean hasDeferrableKeys() {
         return links.stream().anyMatch(link -> link.getForeignKey().isDeferrable());
     }
@@ -176,8 +207,7 @@ public final class ReferenceRules {
 
     /** Returns the settings that the checks of those tables read. */
     public Set<String> collectSettings() {
-        return links.stream()
-                .filter(Link::changesChildren)
+        return cascadingLinks.stream()
                 .flatMap(link -> link.getChild().listAllChecks().stream())
                 .flatMap(check -> Expressions.collectSettings(check.predicate()).stream())
                 .collect(Collectors.toSet());

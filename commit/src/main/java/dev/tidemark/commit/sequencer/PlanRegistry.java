@@ -83,7 +83,9 @@ final class PlanRegistry {
 
     private record Entry(Bytes encoded, @Nullable Compiled compiled) {
         int getWeight() {
-            long compiledBytes = compiled == null ? 0 : compiled.plan().getHeapBytes();
+            long compiledBytes = compiled == null
+                    ? 0
+                    : compiled.plan().getHeapBytes() + compiled.plan().getDefinitionBytes();
             return Ints.saturatedCast(Math.max(encoded.getLength(), compiledBytes / COMPILED_BYTES_PER_WEIGHT));
         }
     }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -21,6 +22,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.cache.CaffeineCacheMetrics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongBiFunction;
 
 /** Caches parse trees by text, and plans by text, parameter types and catalog version. Any thread may call it. */
@@ -44,6 +46,8 @@ public final class PlanCache {
     private final Cache<CompiledStatement, Boolean> chargedPlans =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+    private final AtomicLong latestCatalogVersion = new AtomicLong();
+
     private record Key(String text, List<SqlType> parameterTypes, long catalogVersion, Map<Probe, Long> probeResults) {
         Key(String text, List<SqlType> parameterTypes, long catalogVersion) {
             this(text, parameterTypes, catalogVersion, Map.of());
@@ -53,9 +57,15 @@ public final class PlanCache {
     public PlanCache(Planner planner, long maxBytes, MeterRegistry meters) {
         this.planner = planner;
         parseTrees = createCache(maxBytes / 2, (text, _) -> estimateTextBytes(text));
-        plans = createCache(
-                maxBytes / 2, (key, plan) -> Math.max(estimateTextBytes(key.text()), plan.estimateHeapBytes()));
+        plans = createCache(maxBytes / 2, (_, plan) -> estimateEntryBytes(plan));
         CaffeineCacheMetrics.monitor(meters, plans, "tidemark.gateway.plans");
+    }
+
+    static long estimateEntryBytes(CompiledStatement plan) {
+        return Math.max(estimateTextBytes(plan.parsed().text()), plan.estimateHeapBytes())
+                + plan.executables().stream()
+                        .mapToLong(ExecutablePlan::getDefinitionBytes)
+                        .sum();
     }
 
     private static long estimateTextBytes(String text) {
@@ -141,6 +151,10 @@ public final class PlanCache {
     }
 
     private CompiledStatement compilePlan(Key key, ParsedStatement parsed, Catalog catalog) {
+        // The plan of a private catalog retains all of its definitions, which it shares only until the next change.
+        if (latestCatalogVersion.getAndAccumulate(catalog.version(), Math::max) < catalog.version()) {
+            plans.invalidateAll();
+        }
         CompiledStatement compiled = CompiledStatement.compile(
                 parsed,
                 key.parameterTypes(),

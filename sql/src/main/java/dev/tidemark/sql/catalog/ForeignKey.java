@@ -126,13 +126,13 @@ public record ForeignKey(
                 findPrimaryKeyName(parent) == null);
     }
 
-    /** Returns the 23503 error for a row of {@code child} without a parent. */
-    public SqlError createMissingParentError(TableDefinition child) {
+    /** Returns the 23503 error for a row of the table {@code childName} without a parent. */
+    public SqlError createMissingParentError(String childName) {
         return SqlError.of(
                         SqlState.FOREIGN_KEY_VIOLATION,
-                        "insert or update on table \"" + child.name() + "\" violates foreign key constraint \"" + name
+                        "insert or update on table \"" + childName + "\" violates foreign key constraint \"" + name
                                 + "\"")
-                .withTableName(child.name())
+                .withTableName(childName)
                 .withConstraintName(name);
     }
 }

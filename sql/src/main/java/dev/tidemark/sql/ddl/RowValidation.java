@@ -91,7 +91,7 @@ final class RowValidation {
                         references.relation(), Relations.mapAll(references.columns(), Predicates::createIsNotNull)),
                 parents.relation(),
                 EquiCondition.equateAll(references.columns(), parents.columns(), false));
-        Expression error = new Expression.Raise(key.createMissingParentError(changed), null, SqlType.RECORD);
+        Expression error = new Expression.Raise(key.createMissingParentError(changed.name()), null, SqlType.RECORD);
         Expression noRow = new Constant(null, SqlType.RECORD);
         return new BoundWrite(original.id(), orphans, List.of(noRow, noRow, error), null, List.of())
                 .createPlan(planning);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
@@ -61,6 +62,13 @@ public final class PlannerFixture {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public TableDefinition getTable(String name) {
+        return catalog.tables().values().stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     public void setCatalog(Catalog newCatalog) {
