@@ -25,6 +25,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test class of a module runs for every 10 cores. -->
     <forkCount>0.1C</forkCount>
+    <!-- A module whose tests measure the heap sets objectLayout to the layout of a node, which runs ZGC. -->
+    <nodeObjectLayout>-XX:-UseCompressedOops -XX:+UseCompactObjectHeaders</nodeObjectLayout>
+    <objectLayout></objectLayout>
     <skipUnitTests>false</skipUnitTests>
     <skipTests>${skipUnitTests}</skipTests>
   </properties>
@@ -305,7 +308,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${objectLayout}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <runOrder>alphabetical</runOrder>

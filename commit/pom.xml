@@ -8,6 +8,9 @@
   </parent>
   <artifactId>tidemark-commit</artifactId>
   <description>Change sets, read sets, the sequencer and outcomes.</description>
+  <properties>
+    <objectLayout>${nodeObjectLayout}</objectLayout>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>tidemark-gateway</artifactId>
   <description>PostgreSQL protocol, transaction state and statement coordinator.</description>
+  <properties>
+    <objectLayout>${nodeObjectLayout}</objectLayout>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -15,6 +15,8 @@
 whole definitions. Both caches of plans now count those, from the size of their encoding, which a new component cannot bypass. A plan of a transaction with DDL keeps its
 whole catalog, so the gateway's cache is emptied at each change of the catalog. Reading the counts of parents held a copy of all keys, and now holds 8,192.
 
+**Wrong guess.** The first sizes were measured with compressed references, and were up to 17% too low on a node, whose collector has none. The tests now use a node's object layout.
+
 **Rejected.** Sharing links is not enough, because plans outlive their catalog. Charging definitions to sessions too would refuse prepared statements and queries for memory that they share.
 
 **Cost.** A cached point statement weighs about 10 KB, so fewer plans fit. A fold that creates more than about three checks for each of thousands of statements is a mismatch, and its gateway catches up.

@@ -47,6 +47,10 @@ record ReadPrefetcher(
                 // The statement may be skipped, and its updates could not be retracted if they were only in the stage.
                 break;
             }
+            if (statement.getFixedError() != null && !statement.hasReceivedError()) {
+                // No later statement will run, and each might wait for the memory that this one was refused.
+                break;
+            }
             if (!mayDeferProbe.test(statement) && statement.resolveChanges(catalog) == null) {
                 statement.getChanges().forEach(changes -> keys.collectKeys(changes, keysByTable));
                 if (!router.isStaged() && statement.findReferences() instanceof ReferenceEnforcer references) {

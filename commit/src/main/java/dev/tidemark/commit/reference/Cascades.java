@@ -36,13 +36,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cascades {
     /** This object and its collections while they are empty. */
-    private static final int INSTANCE_BYTES = 640;
+    private static final int INSTANCE_BYTES = 832;
 
     private static final int LINK_BYTES = 384;
-    private static final int GROUP_BYTES = 512;
+    private static final int GROUP_BYTES = 576;
 
     /** A child with its entries in a group, the changed children and the outcomes, without its encoding. */
-    private static final int ROW_BYTES = 256;
+    private static final int ROW_BYTES = 288;
 
     private static final int OUTCOME_BYTES = 64;
     private static final int ERROR_BYTES = 256;

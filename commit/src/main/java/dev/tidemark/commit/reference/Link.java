@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
     /** This object, its foreign key and its two {@link KeyLookup}s. */
-    private static final int LINK_BYTES = 1_024;
+    private static final int LINK_BYTES = 1_536;
 
     private static final int KEY_COLUMN_BYTES = 512;
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkCheck {
     /** This object and its collections while they are small. */
-    private static final int CHECK_BYTES = 640;
+    private static final int CHECK_BYTES = 768;
 
     private static final int ENTRY_BYTES = 128;
 
@@ -35,8 +35,8 @@ final class LinkCheck {
 
     private final Link link;
     private final MemoryContext memory;
-    private final Map<Key, Entry> entries = new HashMap<>();
-    private final List<Entry> uncheckedEntries = new ArrayList<>();
+    private final Map<Key, Entry> entries = HashMap.newHashMap(1);
+    private final List<Entry> uncheckedEntries = new ArrayList<>(1);
 
     /** Ordered, so that every evaluation reports the same one. */
     private final NavigableMap<Bytes, Entry> violations = new TreeMap<>();

@@ -30,8 +30,8 @@ final class ViolatedKeys {
                 for (ForeignKey key : table.foreignKeys()) {
                     if (key.name().equals(error.constraintName())
                             && !error.message()
-                                    .startsWith(
-                                            key.createMissingParentError(table).message())) {
+                                    .startsWith(key.createMissingParentError(table.name())
+                                            .message())) {
                         return key.parentTableId();
                     }
                 }

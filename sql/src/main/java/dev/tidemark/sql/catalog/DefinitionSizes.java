@@ -7,7 +7,7 @@ import java.util.Map;
 /** Estimates the heap of definitions from their encodings, which include every component. Any thread may call it. */
 public final class DefinitionSizes {
     /** Names, types and expressions take a few bytes in an encoding, and one or more objects each on the heap. */
-    private static final int HEAP_BYTES_PER_ENCODED_BYTE = 10;
+    private static final int HEAP_BYTES_PER_ENCODED_BYTE = 12;
 
     /** By the identity of the definition. */
     private static final Map<Object, Integer> ENCODED_SIZES =
