@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one table that a statement inserts and its own cascade deletes, so that its change set lacks them. Not thread-safe. */
 final class CascadedInsertions {
-    private static final int ENTRY_BYTES = 96;
+    /** This object and its collections while they are small. */
+    private static final int INSTANCE_BYTES = 768;
+
+    private static final int ENTRY_BYTES = 144;
 
     private final Multiset<Row> insertedRows = new Multiset<>();
     private final Multiset<Row> deletedRows = new Multiset<>();
@@ -18,6 +21,7 @@ final class CascadedInsertions {
 
     CascadedInsertions(MemoryContext memory) {
         this.memory = memory;
+        memory.addBytes(INSTANCE_BYTES);
     }
 
     /** Adds one of the statement's own changes, or with a negative {@code diff} retracts one. */

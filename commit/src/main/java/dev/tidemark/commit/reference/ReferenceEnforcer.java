@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferenceEnforcer implements AutoCloseable {
     /** This object and its memory context. A transaction keeps them for each of its statements. */
-    private static final int ENFORCER_BYTES = 256;
+    private static final int ENFORCER_BYTES = 320;
 
     private final List<Link> links;
 

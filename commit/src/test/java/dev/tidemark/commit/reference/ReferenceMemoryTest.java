@@ -112,6 +112,21 @@ class ReferenceMemoryTest {
         assertRetainedBytesAreCounted(() -> enforceChanges(rules, 100, _ -> null, source, 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10_000})
+    void countsInsertionsThatACascadeMayDelete(int rowCount) {
+        schema.applyDdl("ALTER TABLE depots ADD FOREIGN KEY (load) REFERENCES depots ON DELETE CASCADE");
+        ReferenceRules rules = findRules("WITH gone AS (DELETE FROM depots) INSERT INTO depots VALUES (1)");
+        int tableId = schema.getTable("depots").id();
+        assertThat(rules.getInsertedCascadeTables()).hasSize(1);
+
+        assertRetainedBytesAreCounted(() -> createStatements(20_000 / rowCount, _ -> {
+            ReferenceEnforcer enforcer = createEnforcer(rules);
+            LongStream.range(0, rowCount).forEach(id -> enforcer.addChange(tableId, null, Row.of(id, null), 1));
+            return enforcer;
+        }));
+    }
+
     @Test
     void unaffectedKeyTakesOnlyAReference() {
         TableDefinition routes = createRoutes("");
