@@ -11,9 +11,10 @@ import dev.tidemark.server.admin.AdminClient;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
-import dev.tidemark.sql.catalog.SystemTables;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.UserDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,7 +90,7 @@ final class Restoration {
     }
 
     private static void checkUnused(Catalog catalog) {
-        if (catalog.nextId() != SystemTables.FIRST_USER_ID) {
+        if (!catalog.isUnused()) {
             throw new OperatorException("the cluster has or had tables; restore into a new cluster");
         }
     }
@@ -114,16 +115,17 @@ final class Restoration {
     }
 
     private Catalog createRestoredCatalog(Catalog saved, Catalog current) {
+        Privileges privileges = RestoredUsers.mergePrivileges(saved, current);
+        Map<String, UserDefinition> users = RestoredUsers.mergeUsers(
+                saved.users(), current.users(), privileges.noLoginNames(), client.isPasswordRequired());
         return current.withDefinitions(current.nextId(), saved.tables(), saved.views())
                 .withPublications(saved.getPublications())
                 .withSequences(saved.sequences())
                 .withTypes(saved.types())
                 .withComments(saved.comments())
-                .withPrivileges(RestoredUsers.mergePrivileges(saved, current))
+                .withPrivileges(privileges)
                 .withNextVersion()
-                .withUsersAndSettings(
-                        RestoredUsers.mergeUsers(saved.users(), current.users(), client.isPasswordRequired()),
-                        RestoredUsers.mergeSettings(saved.settings(), current.settings()));
+                .withUsersAndSettings(users, RestoredUsers.mergeSettings(saved.settings(), current.settings()));
     }
 
     private void restoreOutcomeHorizon(BackupFile.Summary backup, long restoreTimestamp) {

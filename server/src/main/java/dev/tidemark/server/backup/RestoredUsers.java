@@ -21,10 +21,11 @@ final class RestoredUsers {
 
     private RestoredUsers() {}
 
-    /** Fails unless an administrator of the result can log in to a cluster with {@code passwordRequired}. */
+    /** Fails unless an administrator of the result, other than {@code noLoginNames}, can log in to a cluster with {@code passwordRequired}. */
     static Map<String, UserDefinition> mergeUsers(
             Map<String, UserDefinition> savedUsers,
             Map<String, UserDefinition> currentUsers,
+            Set<String> noLoginNames,
             boolean passwordRequired) {
         UserDirectory directory = new UserDirectory(GatewayOptions.DEFAULT_USER, passwordRequired, () -> "");
         Map<String, UserDefinition> saved = directory.includeInitialUser(savedUsers);
@@ -35,19 +36,23 @@ final class RestoredUsers {
             // DROP USER has ended the initial password.
             merged.computeIfPresent(INITIAL_USER_NAME, (_, user) -> user.passwordAssigned() ? user : null);
         }
-        if (!directory.canAdministratorLogIn(merged)) {
+        if (!directory.canAdministratorLogIn(Maps.filterKeys(merged, name -> !noLoginNames.contains(name)))) {
             throw new OperatorException(
                     "no administrator could log in after the restore; first run CREATE USER ... PASSWORD ... ADMINISTRATOR on the new cluster");
         }
         return merged;
     }
 
-    /** Grants follow names. Whether a user may log in, and whose member it is, comes from the new cluster if that has the user. */
+    /** Grants follow names. Whether a user may log in, and whose member it is, comes from the new cluster if a statement has created it there. */
     static Privileges mergePrivileges(Catalog saved, Catalog current) {
-        Predicate<String> isOnlySaved = name -> !current.users().containsKey(name);
+        Predicate<String> isOnlySaved =
+                name -> !(current.users().get(name) instanceof UserDefinition user) || isInitialUser(user);
         Map<String, Set<String>> parents =
                 new TreeMap<>(Maps.filterKeys(saved.getPrivileges().parentsByMember(), isOnlySaved::test));
-        parents.putAll(current.getPrivileges().parentsByMember());
+        current.getPrivileges()
+                .parentsByMember()
+                .forEach((name, names) ->
+                        parents.merge(name, names, (first, second) -> new TreeSet<>(Sets.union(first, second))));
         return new Privileges(
                 saved.getPrivileges().grants(),
                 parents,
@@ -62,10 +67,15 @@ final class RestoredUsers {
         return merged;
     }
 
+    /** Any statement on users or settings stores that user in the catalog. */
+    private static boolean isInitialUser(UserDefinition user) {
+        return user.name().equals(INITIAL_USER_NAME) && user.id() == 0;
+    }
+
     /** No statement has created the first administrator, so that user's role and password count only where one has changed them. */
     private static UserDefinition mergeUser(UserDefinition saved, UserDefinition current) {
         UserDefinition merged = current;
-        if (current.name().equals(INITIAL_USER_NAME) && current.id() == 0) {
+        if (isInitialUser(current)) {
             boolean hasOwnPassword = current.passwordAssigned()
                     || (current.passwordVerifier() != null && saved.initialPasswordConfirmed());
             merged = (hasOwnPassword ? current : saved)

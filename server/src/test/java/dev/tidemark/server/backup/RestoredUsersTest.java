@@ -1,13 +1,15 @@
 package dev.tidemark.server.backup;
 
-import static dev.tidemark.server.backup.RestoredUsers.mergeUsers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.gateway.GatewayOptions;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.UserDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RestoredUsersTest {
@@ -68,5 +70,21 @@ class RestoredUsersTest {
                         current,
                         true))
                 .isEqualTo(current);
+    }
+
+    @Test
+    void keepsTheNoLoginAndMembershipsOfTheFirstAdministratorThatTheNewClusterHasOnlyStored() {
+        Privileges saved = Privileges.NONE.withLogin("tidemark", false).withMembership("tidemark", "deputy", true);
+        Catalog current = Catalog.INITIAL.withUsersAndSettings(Map.of("tidemark", INITIAL), Map.of());
+
+        assertThat(RestoredUsers.mergePrivileges(Catalog.INITIAL.withPrivileges(saved), current))
+                .isEqualTo(saved);
+        assertThatThrownBy(() -> RestoredUsers.mergeUsers(Map.of(), current.users(), saved.noLoginNames(), false))
+                .hasMessageContaining("no administrator");
+    }
+
+    private static Map<String, UserDefinition> mergeUsers(
+            Map<String, UserDefinition> saved, Map<String, UserDefinition> current, boolean passwordRequired) {
+        return RestoredUsers.mergeUsers(saved, current, Set.of(), passwordRequired);
     }
 }

@@ -175,6 +175,11 @@ public record Catalog(
         return clusterVersion >= VersionRange.SUPPORTED.min();
     }
 
+    /** Returns whether the cluster has never had a relation or type. Only such a cluster can become the target of a restore. */
+    public boolean isUnused() {
+        return nextId == SystemTables.FIRST_USER_ID;
+    }
+
     /** Returns whether a restore has started and not finished. */
     public boolean isRestoring() {
         return tables.values().stream().anyMatch(table -> table.kind() == TableKind.RESTORING);
