@@ -106,6 +106,7 @@ final class BackupFile {
                 listener.acceptBlock(block);
             }
             BackupRecord.Trailer trailer = (BackupRecord.Trailer) record;
+            checkContents(file, input.read() < 0, "further data follows its end");
             return new Summary(header, trailer.digests(), trailer.outcomeHorizon());
         } catch (EOFException truncated) {
             throw createError(file, "it is truncated");

@@ -39,7 +39,10 @@ final class BackupWriter {
             throw new OperatorException("the cluster has an unfinished restore, so its data is incomplete");
         }
         AtomicReference<BackupFile.Summary> summary = new AtomicReference<>();
-        AtomicFiles.write(file, (channel, temporaryFile) -> {
+        Path temporaryFile = AtomicFiles.createTemporaryName(file);
+        // SIGTERM runs no finally block.
+        temporaryFile.toFile().deleteOnExit();
+        AtomicFiles.write(file, temporaryFile, channel -> {
             AtomicBoolean isWritten = new AtomicBoolean();
             try (InputStream written = new GrowingFileStream(Files.newInputStream(temporaryFile), isWritten::get);
                     ParallelTasks followers = new ParallelTasks(2, 2)) {

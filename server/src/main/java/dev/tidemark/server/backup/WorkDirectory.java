@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A temporary directory for rebuilding a state from the archive, and the option that says where. Closing it deletes it. */
+/** A temporary directory for rebuilding a state from the archive, and the option that says where. Closing it deletes it, and so does SIGTERM. */
 final class WorkDirectory implements AutoCloseable {
     @Option(
             names = "--work-dir",
@@ -17,17 +17,27 @@ final class WorkDirectory implements AutoCloseable {
             description = "Needs room for two copies of the data (default: ${DEFAULT-VALUE}).")
     private Path parent = Path.of("");
 
-    private @Nullable Path directory;
+    private volatile @Nullable Path directory;
 
     Path createDirectory() throws IOException {
-        directory = Files.createTempDirectory(parent, "tidemark-restore-");
-        return directory;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::deleteOnExit));
+        Path created = Files.createTempDirectory(parent, "tidemark-restore-");
+        directory = created;
+        return created;
     }
 
     @Override
     public void close() throws IOException {
-        if (directory != null) {
-            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        if (directory instanceof Path path && Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void deleteOnExit() {
+        try {
+            close();
+        } catch (IOException failure) {
+            System.err.println("warning: cannot delete " + directory + ": " + failure);
         }
     }
 }

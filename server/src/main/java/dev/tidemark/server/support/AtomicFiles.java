@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Replaces files so that a crash leaves the old contents or the new. Only their owner can read them. */
 public final class AtomicFiles {
@@ -21,9 +23,9 @@ public final class AtomicFiles {
         void writeTo(OutputStream output) throws IOException;
     }
 
-    /** The same, with access to the temporary file that {@code channel} writes. */
+    /** The same, with access to the temporary file's channel. */
     public interface ChannelContents {
-        void writeTo(FileChannel channel, Path temporaryFile) throws IOException;
+        void writeTo(FileChannel channel) throws IOException;
     }
 
     public static void write(Path file, String text) throws IOException {
@@ -31,15 +33,23 @@ public final class AtomicFiles {
     }
 
     public static void write(Path file, Contents contents) throws IOException {
-        write(file, (channel, _) -> contents.writeTo(Channels.newOutputStream(channel)));
+        write(file, createTemporaryName(file), channel -> contents.writeTo(Channels.newOutputStream(channel)));
     }
 
-    public static void write(Path file, ChannelContents contents) throws IOException {
+    /** Returns an unused path beside {@code file}. */
+    public static Path createTemporaryName(Path file) {
+        return file.resolveSibling(file.getFileName() + "."
+                + Long.toUnsignedString(ThreadLocalRandom.current().nextLong()) + ".tmp");
+    }
+
+    /** {@code temporaryFile} is from {@link #createTemporaryName}. */
+    public static void write(Path file, Path temporaryFile, ChannelContents contents) throws IOException {
         Path directory = Files.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
-        Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".tmp");
+        Files.createFile(
+                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-            contents.writeTo(channel, temporaryFile);
+            contents.writeTo(channel);
             channel.force(true);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
