@@ -11,6 +11,9 @@ public interface LogStateMachine {
 
     void restoreSnapshot(Bytes snapshot);
 
+    /** Precedes {@link #startLeading} if the next entry will be the first after an override, which may have lost others after {@code lastTimestamp}. */
+    default void recordOverride(long lastTimestamp) {}
+
     /** Reports that this replica leads {@code term} and has applied all earlier terms, up to {@code lastTimestamp}. After
      * a failed leadership transfer, this is called again for the same term, possibly with entries still in flight.
      */

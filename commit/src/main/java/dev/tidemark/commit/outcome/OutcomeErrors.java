@@ -26,7 +26,7 @@ public final class OutcomeErrors {
             return createError(
                             SqlState.REQUEST_TOO_OLD,
                             id,
-                            "was fenced by a look-up, but an earlier release may have discarded its outcome")
+                            "was fenced by a look-up, which could not tell whether it had committed")
                     .withHint(
                             "Unless it was first sent after the look-up's retained_since, check the data before you send it under a new request id.");
         }

@@ -46,6 +46,14 @@ public record OutcomeHorizon(
         return Math.max(0, expiryTimestamp - MAX_ID_LEAD_MICROS);
     }
 
+    /**
+     * Returns an {@code expiryTimestamp} that covers the entries which an override has lost before {@code nowMicros}. A worker may return to the surviving
+     * log although they have expired its rows up to the present {@code expiryTimestamp}, and the ids of those rows can be ahead of that.
+     */
+    public long computeExpiryAfterOverride(long nowMicros) {
+        return Math.min(expiryTimestamp + MAX_ID_LEAD_MICROS, nowMicros);
+    }
+
     /** Returns the time from which the absence of an outcome proves that a transaction with an id like {@code id} did not commit. */
     public long getRetainedSince(TransactionId id) {
         if (!id.isPermanent()) {

@@ -242,8 +242,12 @@ final class EntryWriter {
     /** Records that {@code id} will never commit. */
     void appendFence(TransactionId id, long timestamp) {
         announceIfEarly(id.parseTimeMicros().orElse(0), timestamp);
+        // An unused cluster may yet receive the id's write from a backup.
         RowChange insertion = OutcomeRow.createFence(
-                id, timestamp, getState().getOutcomeHorizon().mayBeForgotten(id));
+                id,
+                timestamp,
+                getState().getOutcomeHorizon().mayBeForgotten(id)
+                        || getState().catalog().isUnused());
         int partitionCount = getPartitionCount();
         builder.addPart(
                 writer -> writer.addOutcome(timestamp, id.getOutcomeTable().id(), insertion, partitionCount),

@@ -71,6 +71,9 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     private volatile DiskLimits diskLimits = DiskLimits.UNLIMITED;
     private volatile boolean closed;
 
+    /** The end of the log that survived an override, or -1. */
+    private volatile long overriddenTimestamp = -1;
+
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
     private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed, WriteRing writes) {}
 
@@ -152,6 +155,11 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     @Override
     public void restoreSnapshot(Bytes snapshot) {
         applied = AppliedState.decode(snapshot);
+    }
+
+    @Override
+    public void recordOverride(long lastTimestamp) {
+        overriddenTimestamp = lastTimestamp;
     }
 
     @Override
@@ -269,6 +277,15 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         Sequencer sequencer = applied.createSequencer(usedTimestamp, resources, SequencerClock.SYSTEM, metrics);
         Epoch current = new Epoch(term, sequencer, new AppendWindow(), new AtomicBoolean(), new WriteRing());
         epoch = current;
+        ClusterState start = getState();
+        if (start.lastTimestamp() == overriddenTimestamp) {
+            // Workers roll back only after this first entry, so no request finds their outcomes missing before it.
+            long expiryTimestamp = start.getOutcomeHorizon()
+                    .computeExpiryAfterOverride(Math.max(start.lastTimestamp(), SequencerClock.SYSTEM.getWallMicros()));
+            sequencer.submitRequest(
+                    new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, 0, expiryTimestamp, 0)),
+                    new CompletableFuture<>());
+        }
         long topologyVersion = -1;
         while (leadingTerm == term && !current.failed().get()) {
             Topology topology = getState().topology();

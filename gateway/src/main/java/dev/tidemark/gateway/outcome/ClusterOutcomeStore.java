@@ -46,10 +46,10 @@ public final class ClusterOutcomeStore implements OutcomeStore {
             if (clusterSnapshot.catalog().isRestoring()) {
                 throw OutcomeErrors.createRestoring(id).toException();
             }
-            long retainedSince = clusterSnapshot.outcomeHorizon().getRetainedSince(id);
+            OutcomeHorizon horizon = clusterSnapshot.outcomeHorizon();
             try {
                 if (readCommitted(id, committed, clusterSnapshot, cancellation) instanceof Outcome recordedFence) {
-                    return new LookUp(committed, !committed.isEmpty() || !recordedFence.isUnknown(), retainedSince);
+                    return createLookUp(id, committed, recordedFence.isUnknown(), recordedFence.timestamp(), horizon);
                 }
             } catch (SqlException e) {
                 if (e.getState() != SqlState.REQUEST_TOO_OLD) {
@@ -61,10 +61,10 @@ public final class ClusterOutcomeStore implements OutcomeStore {
             SequencerRequest fence = new SequencerRequest.Fence(
                     TransactionId.Request.createNumbered(id.text(), committed.size() + 1), clusterSnapshot.timestamp());
             switch (cluster.sequencer().sendOnce(fence, cancellation)) {
-                case SequencerResponse.Done _ -> {
-                    boolean isKnown = !committed.isEmpty()
-                            || !clusterSnapshot.outcomeHorizon().mayBeForgotten(id);
-                    return new LookUp(committed, isKnown, retainedSince);
+                case SequencerResponse.Done done -> {
+                    boolean isUnknown = horizon.mayBeForgotten(id)
+                            || clusterSnapshot.catalog().isUnused();
+                    return createLookUp(id, committed, isUnknown, done.timestamp(), horizon);
                 }
                 case SequencerResponse.Refused(SqlError error)
                 when error.state() == SqlState.REQUEST_TOO_OLD -> {
@@ -74,6 +74,21 @@ public final class ClusterOutcomeStore implements OutcomeStore {
                 default -> retries.waitBeforeRetry("cannot record the outcome of request id \"" + id.text() + "\"");
             }
         }
+    }
+
+    /** An unknown fence that {@code horizon} does not explain is from an unused cluster, which knew nothing of the time before it. */
+    private static LookUp createLookUp(
+            TransactionId.Request id,
+            List<Outcome> committed,
+            boolean isFenceUnknown,
+            long fenceTimestamp,
+            OutcomeHorizon horizon) {
+        boolean isKnown = !committed.isEmpty() || !isFenceUnknown;
+        long retainedSince = horizon.getRetainedSince(id);
+        return new LookUp(
+                committed,
+                isKnown,
+                isKnown || horizon.mayBeForgotten(id) ? retainedSince : Math.max(retainedSince, fenceTimestamp));
     }
 
     /** The horizon has fenced the pipeline. Its outcomes are complete if the first was not discardable while they were read. */
@@ -128,8 +143,15 @@ public final class ClusterOutcomeStore implements OutcomeStore {
         if (fence) {
             cluster.proposeRecord(new ControlRecord.SessionFenced(sessionId), cancellation);
         }
-        long timestamp = cluster.snapshots().refreshSnapshot(cancellation).timestamp();
-        List<Outcome> outcomes = OutcomeReader.readSession(workers.openSource(cancellation), sessionId, timestamp);
+        ClusterSnapshot clusterSnapshot = cluster.snapshots().refreshSnapshot(cancellation);
+        List<Outcome> outcomes =
+                OutcomeReader.readSession(workers.openSource(cancellation), sessionId, clusterSnapshot.timestamp());
+        if (outcomes.isEmpty()
+                && (clusterSnapshot.catalog().isUnused()
+                        || clusterSnapshot.catalog().isRestoring())) {
+            // The session may be one of a backup's source.
+            return new LookUp(List.of(), false, clusterSnapshot.timestamp() + 1);
+        }
         OutcomeHorizon horizon =
                 cluster.snapshots().refreshSnapshot(cancellation).outcomeHorizon();
         long retainedSince = parsedStart.isEmpty()

@@ -135,6 +135,9 @@ final class RaftStateMachine extends StateMachineAdapter {
                         RaftConversions.toAddress(node.getServerId().toString()),
                         RaftConversions.toAddresses(node.getCurrentConf().getPeers()));
                 LOGGER.info("leading term {} from timestamp {}", term, lastTimestamp);
+                if (OverrideTerms.spansOverride(lastTerm, term)) {
+                    stateMachine.recordOverride(lastTimestamp);
+                }
                 stateMachine.startLeading(term, lastTimestamp);
             });
         }

@@ -88,7 +88,12 @@ final class TargetOutcomes {
             Row savedRow, Map<TransactionId, StoredRow> rowsById, Set<StoredRow> conflicts) {
         for (Outcome outcome : OutcomeRow.decode(savedRow)) {
             StoredRow conflict = rowsById.get(outcome.id());
-            if (conflict != null && conflicts.add(conflict) && outcome.committed() && isFence(conflict)) {
+            if (conflict != null
+                    && conflicts.add(conflict)
+                    && outcome.committed()
+                    && isFence(conflict)
+                    && !OutcomeRow.decode(conflict.row()).getFirst().isUnknown()) {
+                // Only release 0.5.0 gave that answer before a restore.
                 System.err.printf(
                         "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed%n",
                         ((TransactionId.Request) outcome.id()).text());

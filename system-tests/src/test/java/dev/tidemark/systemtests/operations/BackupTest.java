@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.Bytes;
 import dev.tidemark.server.backup.BackupRecord;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
@@ -35,9 +36,11 @@ class BackupTest {
     void restoresOneTimestampIntoAClusterOfAnotherSize() throws Exception {
         Path file = directory.resolve("backup");
         String timedId = "timed:" + System.currentTimeMillis() + ":a";
+        String sessionId;
         try (TestCluster source = TestCluster.start(3);
                 Connection connection = source.connect()) {
             SampleDatabase.create(connection);
+            sessionId = SampleDatabase.queryText(connection, "SHOW tidemark.session_id");
             Queries.executeAll(
                     connection,
                     "CREATE TABLE drivers (name text, licence text DEFAULT 'SECRET-default', shift int)",
@@ -71,11 +74,18 @@ class BackupTest {
             Path damagedFile = Files.write(directory.resolve("damaged"), Arrays.copyOf(contents, contents.length - 1));
             assertThat(runBackupCommand("restore", damagedFile, target).errorOutput())
                     .contains("it is truncated");
+            Files.write(damagedFile, Bytes.concat(contents, contents));
+            assertThat(CommandResult.runTidemark("backup", "verify", damagedFile)
+                            .errorOutput())
+                    .contains("further data follows its end");
             contents[contents.length / 2] ^= 1;
             Files.write(damagedFile, contents);
             assertThat(runBackupCommand("restore", damagedFile, target).errorOutput())
                     .contains("cannot use the backup");
 
+            assertThat(SampleDatabase.queryText(
+                            connection, "SELECT status FROM tidemark.session_outcomes('%s')".formatted(sessionId)))
+                    .isEqualTo("unknown");
             assertThat(runBackupCommand("restore", file, target).getSuccessfulOutput())
                     .contains("restored and verified");
             SampleDatabase.verifyOutcomes(connection);

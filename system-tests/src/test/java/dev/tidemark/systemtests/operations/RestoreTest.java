@@ -224,13 +224,16 @@ class RestoreTest {
     void restoresAfterLookUpsOnTheTarget() throws Exception {
         try (TestCluster target = TestCluster.start(1)) {
             for (String id : List.of("committed", "route/2", "unused")) {
-                executeOnCluster(target, "SELECT status FROM tidemark.outcome('" + id + "')");
+                String lookUp = "SELECT status, retained_since > 0 FROM tidemark.outcome('" + id + "')";
+                assertThat(List.of(queryText(target, lookUp), queryText(target, lookUp)))
+                        .containsOnly("unknown t");
             }
+            assertState(target, BackupTest.formatRequest("committed", "CREATE TABLE probe (id int)"), "TM003");
             CommandResult restore = restoreBackup("payments", target);
             restore.getSuccessfulOutput();
-            assertThat(restore.errorOutput()).contains("request id \"committed\" is committed in the backup");
+            assertThat(restore.errorOutput()).doesNotContain("not_committed");
             executeOnCluster(target, formatPayment("committed"));
-            assertState(target, formatPayment("unused"), "55000");
+            assertState(target, formatPayment("unused"), "TM003");
             assertThat(queryText(target, "SELECT count(*) FROM payments")).isEqualTo("1");
             assertThat(queryText(target, "SELECT status, transaction_count FROM tidemark.outcome('route')"))
                     .isEqualTo("committed 2");
@@ -244,11 +247,12 @@ class RestoreTest {
             executeOnCluster(source, "CREATE TABLE payments (amount int)");
             String id = "timed:" + System.currentTimeMillis() + ":payment";
             String outcome = " FROM tidemark.outcome('" + id + "')";
-            assertThat(queryText(target, "SELECT status" + outcome)).isEqualTo("not_committed");
+            assertThat(queryText(target, "SELECT status" + outcome)).isEqualTo("unknown");
             executeOnCluster(source, formatPayment(id));
             long laterMicros = (System.currentTimeMillis() + 1_000) * 1_000;
             source.runBackupCommand("create", directory.resolve("timed")).getSuccessfulOutput();
             try (WireClient client = WireClient.connect(target.getSqlPort(1))) {
+                // The fence is no later than laterMicros, so only the horizon can pass that.
                 TestCluster.waitUntil(
                         "the fence has expired",
                         () -> Long.parseLong(client.queryRow("SELECT retained_since" + outcome)) > laterMicros);
@@ -267,6 +271,7 @@ class RestoreTest {
         try (TestCluster source = TestCluster.start(1, "partitions=4", "outcome-retention-seconds=2");
                 TestCluster target = TestCluster.start(1, "partitions=4");
                 WireClient client = WireClient.connect(source.getSqlPort(1))) {
+            executeOnCluster(source, "CREATE TABLE payments (amount int)");
             long idMillis = System.currentTimeMillis();
             String lookUp = "SELECT status FROM tidemark.outcome('timed:" + idMillis + ":payment')";
             TestCluster.waitUntil(
@@ -275,7 +280,7 @@ class RestoreTest {
                                     "SELECT retained_since FROM tidemark.outcome('timed:" + idMillis + ":probe')"))
                             > idMillis * 1_000);
             source.runBackupCommand("create", directory.resolve("expired")).getSuccessfulOutput();
-            assertThat(queryText(target, lookUp)).isEqualTo("not_committed");
+            assertThat(queryText(target, lookUp)).isEqualTo("unknown");
 
             restoreBackup("expired", target).getSuccessfulOutput();
 

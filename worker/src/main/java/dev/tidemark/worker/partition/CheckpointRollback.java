@@ -83,6 +83,7 @@ public final class CheckpointRollback {
         if (manifest.horizon().purgeTimestamp() > Math.max(1, state.purgeTimestamp())) {
             return "outcomes were purged afterwards";
         }
+        // OutcomeHorizon.computeExpiryAfterOverride refuses the ids of the rows that are missing up to this bound.
         if (manifest.horizon().rowExpiryTimestamp() > state.expiryTimestamp()) {
             return "outcomes have expired that the log still retains";
         }

@@ -275,6 +275,23 @@ class CheckpointRollbackTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 30_000_000, 60_000_000, 60_000_001, 90_000_000})
+    void returnsOnlyIfTheLogWillRefuseEveryIdThatTheLostEntriesExpired(long lostMicros) throws IOException {
+        TestLog log = new TestLog(1);
+        log.appendEntry(new ControlRecord.RetentionAdvanced(0, 0, 100_000_000, 0));
+        ClusterState state = computeState(log);
+        long lostExpiryTimestamp = state.expiryTimestamp() + lostMicros;
+        log.appendEntry(new ControlRecord.RetentionAdvanced(0, 0, lostExpiryTimestamp, 0));
+        try (TestReplica replica = new TestReplica()) {
+            log.applyTo(replica.getReplica());
+
+            assertThat(replica.tryRollBack(state) == null)
+                    .isEqualTo(lostExpiryTimestamp
+                            <= state.getOutcomeHorizon().computeExpiryAfterOverride(Long.MAX_VALUE));
+        }
+    }
+
     @Test
     void refusesIfMoreTablesWereDroppedThanItKeeps() throws IOException {
         TestLog log = new TestLog(1);
