@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiverElection {
     static final long SILENCE_TIMEOUT_MILLIS = 3_000;
-    static final long PROGRESS_TIMEOUT_MILLIS = 20_000;
 
     private static final int NO_NODE = 0;
 
     private final TreeMap<Integer, Long> reportMillisByNodeId = new TreeMap<>();
+    private final TreeMap<Integer, String> standbyFailuresByNodeId = new TreeMap<>();
     private int archiverId = NO_NODE;
     private long progressMillis;
     private @Nullable ArchiveStatus status;
@@ -25,7 +25,9 @@ final class ArchiverElection {
     /** Returns null unless a node has reported that it has an archive. */
     @Nullable
     ArchiveStatus getStatus() {
-        return status;
+        return status == null || !status.failure().isEmpty() || standbyFailuresByNodeId.isEmpty()
+                ? status
+                : status.withFailure(standbyFailuresByNodeId.firstEntry().getValue());
     }
 
     /** {@code isLeader} identifies the log leader, which has the least processor time to spare. */
@@ -33,9 +35,14 @@ final class ArchiverElection {
         if (status == null) {
             progressMillis = nowMillis;
             status = report.status();
+        } else if (archiverId == NO_NODE && report.status().archivedTimestamp() > status.archivedTimestamp()) {
+            // The first report may be from a node with an empty disk.
+            status = report.status();
         }
         reportMillisByNodeId.put(report.nodeId(), nowMillis);
         reportMillisByNodeId.values().removeIf(millis -> nowMillis - millis >= SILENCE_TIMEOUT_MILLIS);
+        standbyFailuresByNodeId.compute(report.nodeId(), (_, _) -> report.standbyFailure());
+        standbyFailuresByNodeId.keySet().retainAll(reportMillisByNodeId.keySet());
         if (archiverId == NO_NODE && report.isActive()) {
             // A change of leader does not interrupt a base backup.
             archiverId = report.nodeId();
@@ -55,11 +62,11 @@ final class ArchiverElection {
                         nowMillis);
             }
         } else if (!reportMillisByNodeId.containsKey(archiverId)
-                || nowMillis - progressMillis >= PROGRESS_TIMEOUT_MILLIS) {
+                || nowMillis - progressMillis >= ArchiveStatus.PROGRESS_TIMEOUT_MILLIS) {
             Integer nextId = reportMillisByNodeId.higherKey(archiverId);
             assignArchiver(nextId == null ? reportMillisByNodeId.firstKey() : nextId, nowMillis);
         }
-        return new ArchiverAssignment(archiverId, status);
+        return new ArchiverAssignment(archiverId, status, null);
     }
 
     private void assignArchiver(int nodeId, long nowMillis) {

@@ -11,6 +11,7 @@ import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.slot.SlotProtocol;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -183,17 +184,24 @@ public final class ClusterController {
 
     /** A replica outside the Raft group has no current state to start a base backup from. */
     ControlProtocol.ArchiverAssignment acceptArchiverReport(ControlProtocol.ArchiverReport report) {
-        Map<Integer, Node> nodes = getStateAsLeader().topology().nodes();
+        ClusterState state = getStateAsLeader();
+        Map<Integer, Node> nodes = state.topology().nodes();
         if (!(nodes.get(report.nodeId()) instanceof Node node)
                 || !log.getReplicas().contains(node.address())) {
             return new ControlProtocol.ArchiverAssignment(
-                    0, Objects.requireNonNullElse(archivers.getStatus(), report.status()));
+                    0, Objects.requireNonNullElse(archivers.getStatus(), report.status()), null);
         }
-        return archivers.acceptReport(
+        ControlProtocol.ArchiverAssignment assignment = archivers.acceptReport(
                 report,
                 nodeId -> nodes.get(nodeId) instanceof Node other
                         && other.address().equals(log.getAddress()),
                 readMillis());
+        return state.catalog().hasReached(ClusterVersion.V0_6)
+                ? new ControlProtocol.ArchiverAssignment(
+                        assignment.nodeId(),
+                        assignment.status(),
+                        new ClockSample(state.lastTimestamp(), clock.getWallMicros()))
+                : assignment;
     }
 
     CompletableFuture<?> assignRoles(ControlProtocol.AssignRoles request) {

@@ -2,10 +2,13 @@ package dev.tidemark.commit.control;
 
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that the controller serves. They are sent to the log leader through a {@code LeaderClient}. */
 public final class ControlProtocol {
@@ -33,11 +36,21 @@ public final class ControlProtocol {
 
     private ControlProtocol() {}
 
-    /** {@code isActive} is whether the node writes the archive; otherwise {@code status} is the last one that it was told. */
-    public record ArchiverReport(int nodeId, boolean isActive, ArchiveStatus status) {}
+    /**
+     * @param isActive whether the node writes the archive; otherwise {@code status} is the last one that it was told
+     * @param standbyFailure why a node that is not active could not take over
+     */
+    public record ArchiverReport(
+            int nodeId,
+            boolean isActive,
+            ArchiveStatus status,
+            @Since(ClusterVersion.V0_6) @Nullable String standbyFailure) {}
 
     /** {@code nodeId} is the node that must write the archive, or 0. */
-    public record ArchiverAssignment(int nodeId, ArchiveStatus status) {}
+    public record ArchiverAssignment(
+            int nodeId,
+            ArchiveStatus status,
+            @Since(ClusterVersion.V0_6) @Nullable ClockSample clockSample) {}
 
     /** Sets the roles that a node should have. The controller then moves the work of its other roles elsewhere. */
     public record AssignRoles(int nodeId, Set<Topology.Role> roles) {}

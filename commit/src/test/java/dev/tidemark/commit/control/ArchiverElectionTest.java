@@ -51,6 +51,26 @@ class ArchiverElectionTest {
         assertThat(election.getStatus()).isEqualTo(new ArchiveStatus(nowMillis, 0, 0, 0, ""));
     }
 
+    @Test
+    void reportsAStandbyThatCannotTakeOverWithoutPassingItsFailureOn() {
+        runFor(10_000);
+        ArchiverAssignment assignment = election.acceptReport(
+                new ArchiverReport(3, false, statusesByNodeId.get(3), "not mounted"), id -> id == LEADER_ID, nowMillis);
+        assertThat(election.getStatus().failure()).isEqualTo("not mounted");
+        assertThat(assignment.status().failure()).isEmpty();
+
+        runFor(STEP_MILLIS);
+        assertThat(election.getStatus().failure()).isEmpty();
+    }
+
+    @Test
+    void newLeaderKeepsTheLatestStatusThatAnyNodeKnows() {
+        ArchiveStatus saved = new ArchiveStatus(90, 10, 50, 0, "");
+        statusesByNodeId.put(2, saved);
+        runFor(2 * STEP_MILLIS);
+        assertThat(statusesByNodeId.values()).containsOnly(saved);
+    }
+
     private void runFor(long durationMillis) {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
             nowMillis += STEP_MILLIS;
@@ -66,7 +86,7 @@ class ArchiverElectionTest {
                     : new ArchiveStatus(nowMillis, 0, 0, 0, "");
         }
         ArchiverAssignment assignment = election.acceptReport(
-                new ArchiverReport(nodeId, activeIds.contains(nodeId), status), id -> id == LEADER_ID, nowMillis);
+                new ArchiverReport(nodeId, activeIds.contains(nodeId), status, null), id -> id == LEADER_ID, nowMillis);
         statusesByNodeId.put(nodeId, assignment.status());
         activeIds.remove(nodeId);
         if (assignment.nodeId() == nodeId) {

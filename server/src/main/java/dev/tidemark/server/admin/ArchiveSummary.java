@@ -52,7 +52,7 @@ record ArchiveSummary(
             warnings.add("the archive is %d s behind the log".formatted(lagSeconds));
         }
         if (gapTimestamp != null) {
-            warnings.add("the archive has a gap after %s; see 'tidemark backup list'"
+            warnings.add("the archive has a gap at %s; see 'tidemark backup list'"
                     .formatted(Timestamps.formatTimestamp(gapTimestamp)));
         }
         if (restorableSince == null) {

@@ -24,6 +24,7 @@ final class ArchiveFormat {
     private static final int MAGIC = 0x54444D41;
     private static final int FORMAT_VERSION = 1;
     private static final int COMPRESSION_LEVEL = 1;
+    private static final int MAX_NAME_BYTES = 1 << 10;
 
     private ArchiveFormat() {}
 
@@ -47,11 +48,20 @@ final class ArchiveFormat {
         store.writeObject(key, contents.toByteArray());
     }
 
+    /** Writes an object whose name is all that it says. */
+    static void writeMarker(ObjectStore store, String key) throws IOException {
+        writeRecords(store, key, Codec.of(String.class), List.of());
+    }
+
+    /** Reads an object, checks its checksum and name, and returns its stored size. */
+    static int verifyObject(ObjectStore store, String key) throws IOException {
+        byte[] contents = store.readObject(key);
+        openRecords(key, contents, MAX_NAME_BYTES);
+        return contents.length;
+    }
+
     static <T> List<T> readRecords(ObjectStore store, String key, Codec<T> codec) throws IOException {
-        ByteReader reader = new ByteReader(decompressObject(key, store.readObject(key)));
-        if (!reader.hasRemaining() || !reader.readString().equals(key)) {
-            throw new DamagedArchiveException(key + " holds another object");
-        }
+        ByteReader reader = openRecords(key, store.readObject(key), Integer.MAX_VALUE);
         List<T> records = new ArrayList<>();
         for (long count = reader.readUnsigned(); count > 0; count--) {
             records.add(codec.read(reader));
@@ -59,7 +69,16 @@ final class ArchiveFormat {
         return records;
     }
 
-    private static byte[] decompressObject(String key, byte[] contents) throws DamagedArchiveException {
+    /** Verifies all of {@code contents}, but keeps only the first {@code maxBytes} of what they decompress to. */
+    private static ByteReader openRecords(String key, byte[] contents, int maxBytes) throws DamagedArchiveException {
+        ByteReader reader = new ByteReader(decompressObject(key, contents, maxBytes));
+        if (!reader.hasRemaining() || !reader.readString().equals(key)) {
+            throw new DamagedArchiveException(key, "holds another object");
+        }
+        return reader;
+    }
+
+    private static byte[] decompressObject(String key, byte[] contents, int maxBytes) throws DamagedArchiveException {
         DataInputStream header = new DataInputStream(new ByteArrayInputStream(contents));
         try (InputStream input = new ZstdInputStreamNoFinalizer(header)) {
             if (header.readInt() != MAGIC) {
@@ -69,9 +88,11 @@ final class ArchiveFormat {
             if (version != FORMAT_VERSION) {
                 throw new IOException("it has format version " + version + ", which needs another release");
             }
-            return input.readAllBytes();
+            byte[] decompressed = input.readNBytes(maxBytes);
+            input.transferTo(OutputStream.nullOutputStream());
+            return decompressed;
         } catch (IOException failure) {
-            throw new DamagedArchiveException(key + " is unreadable: " + failure);
+            throw new DamagedArchiveException(key, "is unreadable: " + failure);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.server.support.Timestamps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,24 +16,19 @@ import org.slf4j.LoggerFactory;
 public record ArchivedRange(SegmentChain chain, List<BaseBackup> bases) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchivedRange.class);
 
-    /** Returns the ranges of the log {@code logId}, newest first. A gap lies between any two. */
-    public static List<ArchivedRange> listRanges(ObjectStore store, String logId) throws IOException {
-        List<BaseBackup> bases = new BaseBackups(store, logId).listCompleteBackups();
-        List<ArchivedRange> ranges = new ArrayList<>();
-        for (SegmentChain chain : SegmentChain.listChains(new LogSegments(store, logId))) {
-            List<BaseBackup> continued = new ArrayList<>();
-            for (BaseBackup base : bases) {
-                try {
-                    if (chain.hasEntryBoundaries(base.collectTimestamps())) {
-                        continued.add(base);
-                    }
-                } catch (DamagedArchiveException damage) {
-                    LOGGER.warn("base backup {} is unusable: {}", base.id(), damage.getMessage());
+    /** Returns {@code chain} with those of {@code candidates} that it continues. */
+    static ArchivedRange create(SegmentChain chain, List<BaseBackup> candidates) throws IOException {
+        List<BaseBackup> continued = new ArrayList<>();
+        for (BaseBackup base : candidates) {
+            try {
+                if (chain.hasEntryBoundaries(base.collectTimestamps())) {
+                    continued.add(base);
                 }
+            } catch (DamagedArchiveException damage) {
+                LOGGER.debug("base backup {} is unusable: {}", base.id(), damage.getMessage());
             }
-            ranges.add(new ArchivedRange(chain, continued));
         }
-        return ranges;
+        return new ArchivedRange(chain, continued);
     }
 
     /** Returns the base backups from which {@code timestamp} can be restored, newest first. */
@@ -42,12 +38,16 @@ public record ArchivedRange(SegmentChain chain, List<BaseBackup> bases) {
                 .toList();
     }
 
-    public String describe() {
+    String describe(Set<String> verifiedIds) {
         String end = Timestamps.formatTimestamp(chain.getLastTimestamp());
         return bases.isEmpty()
                 ? "not restorable, for lack of a base backup: %s to %s"
                         .formatted(Timestamps.formatTimestamp(chain.getStartTimestamp()), end)
-                : "restorable: %s to %s; base backups: %d"
-                        .formatted(Timestamps.formatTimestamp(bases.getFirst().getTimestamp()), end, bases.size());
+                : "%s: %s to %s; base backups: %d"
+                        .formatted(
+                                verifiedIds.contains(bases.getFirst().id()) ? "restorable" : "not verified yet",
+                                Timestamps.formatTimestamp(bases.getFirst().getTimestamp()),
+                                end,
+                                bases.size());
     }
 }

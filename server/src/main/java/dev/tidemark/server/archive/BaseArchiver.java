@@ -9,7 +9,9 @@ import dev.tidemark.worker.replication.RemoteCheckpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams one checkpoint of every partition from the workers into the archive. It throws {@link CancellationException} once {@code isActive} is false.
+ * Streams one checkpoint of every partition from the workers into the archive, and reads it back. It throws {@link CancellationException} once {@code isActive} is false.
  *
  * @param archivedTimestamp returns the end of the newest segment
  */
@@ -50,6 +52,7 @@ record BaseArchiver(
             throw failure;
         }
         BaseBackup base = new BaseBackup(id, start, checkpoints);
+        bases.markVerified(id);
         bases.writeDescription(base);
         while (archivedTimestamp.getAsLong() < base.getTimestamp()) {
             waitBeforeRetry();
@@ -60,14 +63,29 @@ record BaseArchiver(
     private ArchivedCheckpoint copyAnyCheckpoint(String id, int partition, long minTimestamp)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        Map<Integer, Runnable> verificationsByNodeId = new HashMap<>();
         for (int attempt = 0; System.nanoTime() - startNanos < CHECKPOINT_TIMEOUT.toNanos(); attempt++) {
             Topology topology = state.get().topology();
-            List<Integer> nodeIds = topology.replicas().get(partition);
+            List<Integer> nodeIds = topology.replicas().get(partition).stream()
+                    .filter(nodeId -> !verificationsByNodeId.containsKey(nodeId))
+                    .toList();
+            if (nodeIds.isEmpty()) {
+                throw new IOException("each replica of partition %d has a damaged file".formatted(partition));
+            }
             Topology.Node worker = topology.getNode(nodeIds.get((partition + attempt) % nodeIds.size()));
             try (RemoteCheckpoint checkpoint =
                     RemoteCheckpoint.tryOpen(transport, worker.address(), partition, minTimestamp - 1)) {
                 if (checkpoint != null) {
-                    return copyCheckpoint(id, checkpoint);
+                    ArchivedCheckpoint archived = copyCheckpoint(id, checkpoint);
+                    if (!(bases.findDamagedRun(id, archived, isActive) instanceof Long runId)) {
+                        // A worker discards a replica that fails its verification, so an intact one must be known
+                        // first.
+                        verificationsByNodeId.values().forEach(Runnable::run);
+                        return archived;
+                    }
+                    LOGGER.warn("run {} of partition {} on node {} is damaged", runId, partition, worker.id());
+                    verificationsByNodeId.put(worker.id(), () -> checkpoint.requestVerification(runId));
+                    startNanos = System.nanoTime();
                 }
             } catch (CompletionException failure) {
                 LOGGER.debug("cannot archive partition {} from node {}", partition, worker.id(), failure);
@@ -81,7 +99,7 @@ record BaseArchiver(
         PartWriter writer = new PartWriter(bases, id, checkpoint.getManifest().partition());
         for (long runId : checkpoint.getManifest().collectRunIds()) {
             checkpoint.readRun(runId, data -> {
-                checkActive();
+                checkActive(isActive);
                 writer.addData(new RunData(runId, data));
             });
         }
@@ -90,11 +108,11 @@ record BaseArchiver(
     }
 
     private void waitBeforeRetry() throws InterruptedException {
-        checkActive();
+        checkActive(isActive);
         Thread.sleep(POLL_INTERVAL);
     }
 
-    private void checkActive() {
+    static void checkActive(BooleanSupplier isActive) {
         if (!isActive.getAsBoolean()) {
             throw new CancellationException("this node is no longer the archiver");
         }

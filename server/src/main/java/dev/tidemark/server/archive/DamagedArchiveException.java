@@ -4,7 +4,14 @@ import java.io.IOException;
 
 /** The store has delivered an object, but its contents are wrong. Reading it again will not help. */
 public final class DamagedArchiveException extends IOException {
-    DamagedArchiveException(String message) {
-        super(message);
+    private final String key;
+
+    DamagedArchiveException(String key, String problem) {
+        super(key + " " + problem);
+        this.key = key;
+    }
+
+    String getKey() {
+        return key;
     }
 }

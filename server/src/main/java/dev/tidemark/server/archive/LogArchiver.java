@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,7 +33,7 @@ final class LogArchiver implements AutoCloseable {
     private final LogFeed feed;
     private final Supplier<ClusterState> state;
     private final LongSupplier nanoClock;
-    private final Listener listener;
+    private final Consumer<LogSegments.SegmentName> listener;
     private final List<LogEntry> pendingEntries = new ArrayList<>();
     private long pendingBytes;
     private long lastWriteNanos;
@@ -43,22 +44,20 @@ final class LogArchiver implements AutoCloseable {
 
     private @Nullable Long truncatedSinceNanos;
 
-    /** The segment that the next one continues, if this archiver has written it. */
+    /** The newest segment that this archiver has found or written. */
     private LogSegments.@Nullable SegmentName previousSegment;
 
-    interface Listener {
-        /** @param mayStartChain whether the segment may not continue the one that was reported before it */
-        void recordSegment(long lastTimestamp, boolean mayStartChain);
-    }
-
-    /** @param state of a cluster that has partitions */
+    /**
+     * @param state of a cluster that has partitions
+     * @param listener receives each segment that has been verified
+     */
     LogArchiver(
             LogSegments segments,
             long expectedTimestamp,
             LogFeed feed,
             Supplier<ClusterState> state,
             LongSupplier nanoClock,
-            Listener listener)
+            Consumer<LogSegments.SegmentName> listener)
             throws IOException {
         this.segments = segments;
         this.feed = feed;
@@ -67,8 +66,10 @@ final class LogArchiver implements AutoCloseable {
         this.listener = listener;
         // The first segment is due at once, which shows early whether the store accepts writes.
         lastWriteNanos = nanoClock.getAsLong() - SEGMENT_INTERVAL_NANOS;
-        long archivedTimestamp = segments.findLastTimestamp(expectedTimestamp);
-        position = archivedTimestamp > 0 ? archivedTimestamp : state.get().lastTimestamp();
+        previousSegment = segments.findLastSegment(expectedTimestamp);
+        position = previousSegment != null
+                ? previousSegment.lastTimestamp()
+                : state.get().lastTimestamp();
         cursor = openCursor();
     }
 
@@ -111,7 +112,10 @@ final class LogArchiver implements AutoCloseable {
             lastWriteNanos = nanoClock.getAsLong();
             LogSegments.SegmentName segment = segments.writeSegment(pendingEntries);
             // A volume that was replaced or unmounted accepts writes too. A check before the write could miss that.
-            listener.recordSegment(position, previousSegment == null || !segments.hasSegment(previousSegment));
+            if (previousSegment != null && !segments.hasSegment(previousSegment)) {
+                throw ArchivePresence.createMissingError(previousSegment.lastTimestamp());
+            }
+            listener.accept(segment);
             previousSegment = segment;
             pendingEntries.clear();
             pendingBytes = 0;
@@ -140,7 +144,6 @@ final class LogArchiver implements AutoCloseable {
     private void moveCursor(long timestamp) throws IOException {
         writePendingEntries();
         cursor.close();
-        previousSegment = null;
         position = timestamp;
         cursor = openCursor();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of the log {@code logId}. A name consists of the last timestamp and the one before the first, so names sort by their end. */
 record LogSegments(ObjectStore store, String logId) {
@@ -15,16 +16,22 @@ record LogSegments(ObjectStore store, String logId) {
     private static final Pattern NAME_SYNTAX = Pattern.compile("(\\d{19})-(\\d{19})");
 
     /** Identifies the segment with the entries in {@code (previousTimestamp, lastTimestamp]}. */
-    record SegmentName(long previousTimestamp, long lastTimestamp) {}
+    record SegmentName(long previousTimestamp, long lastTimestamp) {
+        boolean containsTimestamp(long timestamp) {
+            return previousTimestamp < timestamp && timestamp <= lastTimestamp;
+        }
+    }
 
     static String formatTimestamp(long timestamp) {
         return String.format(Locale.ROOT, "%019d", timestamp);
     }
 
+    /** Returns once the segment has been read back. */
     SegmentName writeSegment(List<LogEntry> entries) throws IOException {
         SegmentName name = new SegmentName(
                 entries.getFirst().previousTimestamp(), entries.getLast().lastTimestamp());
         ArchiveFormat.writeRecords(store, formatKey(name), CODEC, entries);
+        ArchiveFormat.verifyObject(store, formatKey(name));
         return name;
     }
 
@@ -48,13 +55,21 @@ record LogSegments(ObjectStore store, String logId) {
         return names;
     }
 
-    /** Returns the end of the newest segment, or 0 if there is none. It lists fewer names if {@code expectedTimestamp} is close below that. */
-    long findLastTimestamp(long expectedTimestamp) throws IOException {
-        List<SegmentName> names = listSegments(expectedTimestamp);
-        if (names.isEmpty()) {
-            return expectedTimestamp == 0 ? 0 : findLastTimestamp(0);
+    /**
+     * Returns the newest intact segment or null, and marks the damaged ones after it. It lists fewer names if {@code expectedTimestamp} is close
+     * below its end.
+     */
+    @Nullable
+    SegmentName findLastSegment(long expectedTimestamp) throws IOException {
+        for (SegmentName name : listSegments(expectedTimestamp).reversed()) {
+            try {
+                ArchiveFormat.verifyObject(store, formatKey(name));
+                return name;
+            } catch (DamagedArchiveException damage) {
+                new DamageMarkers(store, logId).recordDamage(damage);
+            }
         }
-        return names.getLast().lastTimestamp();
+        return expectedTimestamp == 0 ? null : findLastSegment(0);
     }
 
     /** Deletes the segments that end before {@code timestamp}, oldest first, and what interrupted writes have left of them. */
@@ -67,7 +82,7 @@ record LogSegments(ObjectStore store, String logId) {
         }
     }
 
-    private String formatKey(SegmentName name) {
+    String formatKey(SegmentName name) {
         return getDirectory() + formatTimestamp(name.lastTimestamp()) + "-" + formatTimestamp(name.previousTimestamp());
     }
 

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Archived entries without a gap. After an override an entry can have two successors, but it always has one predecessor, and the surviving
@@ -33,10 +34,10 @@ public final class SegmentChain {
         namesByEnd.put(newest.lastTimestamp(), newest);
     }
 
-    /** Returns all chains, newest first. */
-    static List<SegmentChain> listChains(LogSegments segments) throws IOException {
+    /** Returns the chains of {@code names}, which are in the order of their ends, newest first. */
+    static List<SegmentChain> listChains(LogSegments segments, List<SegmentName> names) {
         List<SegmentChain> chains = new ArrayList<>();
-        for (SegmentName name : segments.listSegments(0).reversed()) {
+        for (SegmentName name : names.reversed()) {
             if (chains.isEmpty() || name.lastTimestamp() < chains.getLast().getStartTimestamp()) {
                 chains.add(new SegmentChain(segments, name));
             } else if (name.previousTimestamp() < chains.getLast().getStartTimestamp()) {
@@ -53,6 +54,27 @@ public final class SegmentChain {
 
     public long getLastTimestamp() {
         return namesByEnd.lastKey();
+    }
+
+    boolean containsTimestamp(long timestamp) {
+        return timestamp >= getStartTimestamp() && timestamp <= getLastTimestamp();
+    }
+
+    /** Returns whether the chain passes from one segment to the next at {@code timestamp}, or ends there. */
+    boolean hasLinkEnd(long timestamp) {
+        return namesByEnd.containsKey(timestamp);
+    }
+
+    /** Returns the entry that includes {@code timestamp}, or null. */
+    @Nullable
+    LogEntry findEntry(long timestamp) throws IOException {
+        if (!containsTimestamp(timestamp)) {
+            return null;
+        }
+        return readUsedEntries(Objects.requireNonNull(namesByEnd.ceilingEntry(timestamp))).stream()
+                .filter(entry -> entry.previousTimestamp() < timestamp && timestamp <= entry.lastTimestamp())
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether each of {@code timestamps} starts or ends an entry of this chain. One of a lost entry does not. */
@@ -89,7 +111,7 @@ public final class SegmentChain {
             }
         }
         if (position < timestamp) {
-            throw new DamagedArchiveException("no archived entry follows timestamp " + position);
+            throw new IOException("no archived entry follows timestamp " + position);
         }
     }
 

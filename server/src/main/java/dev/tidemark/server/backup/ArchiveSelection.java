@@ -1,19 +1,22 @@
 package dev.tidemark.server.backup;
 
+import com.google.common.primitives.Longs;
 import dev.tidemark.server.admin.ClusterTarget;
+import dev.tidemark.server.archive.ArchiveListing;
 import dev.tidemark.server.archive.ArchiveLocation;
 import dev.tidemark.server.archive.ArchiveOptions;
 import dev.tidemark.server.archive.ArchivedRange;
 import dev.tidemark.server.archive.BaseBackups;
+import dev.tidemark.server.archive.ClockSamples;
 import dev.tidemark.server.archive.ObjectStore;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.server.support.Timestamps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -52,22 +55,22 @@ final class ArchiveSelection {
             throws IOException {
         Long requestedTimestamp = time.equals(LATEST) ? null : Timestamps.parseTimestamp(time);
         try (ObjectStore store = findLocation(target).openStore()) {
-            Map<String, List<ArchivedRange>> logs = listLogs(store, ownLogId);
+            Map<String, ArchiveListing> logs = listLogs(store, ownLogId);
             if (logs.size() > 1) {
                 throw new OperatorException(
                         "the archive holds several clusters; choose one with --log-id\n%s", describeLogs(logs));
             }
             String sourceLogId = logs.keySet().iterator().next();
-            List<ArchivedRange> ranges = logs.values().iterator().next();
-            long timestamp = requestedTimestamp != null
-                    ? requestedTimestamp
-                    : ranges.getFirst().chain().getLastTimestamp();
-            for (ArchivedRange range : ranges) {
-                if (!range.listBasesFor(timestamp).isEmpty()) {
-                    System.err.println("rebuilding the state at " + Timestamps.formatTimestamp(timestamp));
-                    return ArchiveReplay.writeBackup(
-                            new BaseBackups(store, sourceLogId), range, timestamp, workDirectory, file);
-                }
+            ArchiveListing listing = logs.values().iterator().next();
+            long timestamp = requestedTimestamp != null ? requestedTimestamp : listing.getLastTimestamp();
+            if (requestedTimestamp != null && Longs.tryParse(time) == null) {
+                timestamp = new ClockSamples(store, sourceLogId)
+                        .convertTime(timestamp, listing, ArchiveSelection::printWarning);
+            }
+            if (listing.findRange(timestamp, ArchiveSelection::printWarning) instanceof ArchivedRange range) {
+                System.err.println("rebuilding the state at " + Timestamps.formatTimestamp(timestamp));
+                return ArchiveReplay.writeBackup(
+                        new BaseBackups(store, sourceLogId), range, timestamp, workDirectory, file);
             }
             throw new OperatorException(
                     "the archive cannot restore %s; choose a time in a restorable range\n%s",
@@ -89,16 +92,15 @@ final class ArchiveSelection {
         throw new OperatorException("name the archive with --archive");
     }
 
-    /** Returns the ranges of at least one log, by its id. */
-    private Map<String, List<ArchivedRange>> listLogs(ObjectStore store, @Nullable String ignoredLogId)
-            throws IOException {
-        Map<String, List<ArchivedRange>> logs = new LinkedHashMap<>();
+    /** Returns the listing of at least one log, by its id. */
+    private Map<String, ArchiveListing> listLogs(ObjectStore store, @Nullable String ignoredLogId) throws IOException {
+        Map<String, ArchiveListing> logs = new LinkedHashMap<>();
         for (String id : store.listNames("", "")) {
             if (id.matches("[\\p{XDigit}-]+") && !id.equals(ignoredLogId) && (logId == null || id.equals(logId))) {
-                logs.put(id, ArchivedRange.listRanges(store, id));
+                logs.put(id, ArchiveListing.readListing(store, id));
             }
         }
-        logs.values().removeIf(List::isEmpty);
+        logs.values().removeIf(listing -> listing.ranges().isEmpty());
         if (logs.isEmpty()) {
             throw new OperatorException(
                     "the archive holds no log %s",
@@ -107,11 +109,16 @@ final class ArchiveSelection {
         return logs;
     }
 
-    private static String describeLogs(Map<String, List<ArchivedRange>> logs) {
-        return logs.entrySet().stream()
-                .map(log -> log.getValue().reversed().stream()
-                        .map(ArchivedRange::describe)
-                        .collect(Collectors.joining("\n  gap\n  ", "log " + log.getKey() + "\n  ", "")))
-                .collect(Collectors.joining("\n"));
+    private static String describeLogs(Map<String, ArchiveListing> logs) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (Map.Entry<String, ArchiveListing> log : logs.entrySet()) {
+            lines.add("log " + log.getKey());
+            log.getValue().describeRanges().forEach(line -> lines.add("  " + line));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static void printWarning(String warning) {
+        System.err.println("warning: " + warning);
     }
 }

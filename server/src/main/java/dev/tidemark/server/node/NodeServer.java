@@ -154,6 +154,7 @@ final class NodeServer implements AutoCloseable {
         Archiver started = new Archiver(
                 config.id(),
                 options,
+                config.dataDirectory().resolve("archive-status"),
                 replica,
                 new RemoteLogFeed(transport, controller::getLogReplicas, config.id()),
                 transport,

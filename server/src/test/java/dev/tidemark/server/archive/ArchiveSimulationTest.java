@@ -2,27 +2,23 @@ package dev.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.commit.cluster.ClusterState;
-import dev.tidemark.core.Bytes;
+import com.google.common.collect.Lists;
 import dev.tidemark.log.LogEntry;
-import dev.tidemark.log.LogFeed;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Runs three archivers at once, with crashes, pauses and failing writes, on a model of a log that is truncated and overridden. */
+/** Runs archivers on a model of the log, and compares what the archive restores and reports with that log. */
 class ArchiveSimulationTest {
     private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 300);
     private static final int STEP_COUNT = 300;
-    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     @Test
     void chainsHoldOnlyTrueHistoriesAndReachThePresent() throws Exception {
@@ -30,95 +26,116 @@ class ArchiveSimulationTest {
         int archivedLostCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Simulation simulation = new Simulation(seed);
-            simulation.runFaults();
             try {
+                simulation.runFaults();
                 gapCount += simulation.checkArchive() - 1;
             } catch (AssertionError | IOException failure) {
                 throw new AssertionError("seed " + seed, failure);
             }
-            archivedLostCount += simulation.divergenceCount;
+            archivedLostCount += simulation.log.divergenceCount;
         }
         assertThat(gapCount).isPositive();
         assertThat(archivedLostCount).isPositive();
     }
 
     @Test
-    void segmentAfterAnEmptiedStoreMayStartAChain() throws InterruptedException {
-        Simulation simulation = new Simulation(1);
-        simulation.writeSegments(3);
-        assertThat(simulation.chainStartCount).isEqualTo(1);
-
-        simulation.store.objects.clear();
-        simulation.writeSegments(3);
-
-        assertThat(simulation.chainStartCount).isEqualTo(2);
+    void statusIsTrueAndRetentionKeepsWhatWasRestorable() throws Exception {
+        int deletionCount = 0;
+        int gapCount = 0;
+        for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
+            MaintenanceSimulation simulation = new MaintenanceSimulation(seed);
+            try {
+                simulation.runRounds();
+            } catch (AssertionError | IOException failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+            deletionCount += simulation.deletionCount;
+            gapCount += simulation.gapCount;
+        }
+        assertThat(deletionCount).isPositive();
+        assertThat(gapCount).isPositive();
     }
 
-    private static final class Simulation implements LogFeed {
+    @Test
+    void segmentInAnEmptiedStoreIsNoProgress() throws InterruptedException {
+        Simulation simulation = new Simulation(1);
+        simulation.writeSegments(3);
+        long reportedTimestamp = simulation.reportedTimestamp;
+
+        simulation.store.objects.clear();
+        simulation.writeSegments(1);
+
+        assertThat(simulation.reportedTimestamp).isEqualTo(reportedTimestamp);
+    }
+
+    /** Runs three archivers at once, with crashes, pauses and writes that fail or are damaged, on a log that is truncated and overridden. */
+    private static final class Simulation {
+        private static final String LOG_ID = "log";
+
         private final Random random;
         private final boolean truncates;
+        private final ModelLog log;
         private final MemoryStore store = new MemoryStore();
-        private final LogSegments segments = new LogSegments(store, "log");
+        private final LogSegments segments = new LogSegments(store, LOG_ID);
         private final LogArchiver[] archivers = new LogArchiver[3];
-
-        /** The surviving entries by their previous timestamp, and every entry that was ever committed by its last. */
-        private final TreeMap<Long, LogEntry> log = new TreeMap<>();
-
-        private final Map<Long, LogEntry> allEntries = new HashMap<>();
-        private long lastTimestamp;
-        private long maxTimestamp;
-        private long truncatedTimestamp;
-        private long nanos;
+        private final Set<Long> reportedTimestamps = new HashSet<>();
         private long reportedTimestamp;
-        private int divergenceCount;
-        private int chainStartCount;
 
         Simulation(int seed) {
             random = new Random(seed);
             truncates = seed % 2 == 0;
+            log = new ModelLog(random);
         }
 
         /** Runs one archiver until the store has {@code objectCount} objects. */
         void writeSegments(int objectCount) throws InterruptedException {
-            appendEntry();
+            log.appendEntry();
             while (store.objects.size() < objectCount) {
-                appendEntry();
+                log.appendEntry();
                 runArchiver(0);
             }
         }
 
-        void runFaults() throws InterruptedException {
+        void runFaults() throws IOException, InterruptedException {
             writeSegments(1);
+            TestBases.writeBase(
+                    new BaseBackups(store, LOG_ID), log.getState(), log.lastTimestamp, TestBases.Kind.VERIFIED);
             store.failsNow = () -> random.nextInt(8) == 0;
             for (int step = 0; step < STEP_COUNT; step++) {
-                appendEntry();
+                log.appendEntry();
                 int index = random.nextInt(archivers.length);
                 switch (random.nextInt(60)) {
                     case 0, 1 -> archivers[index] = null;
-                    case 2 -> overrideLog();
-                    case 3 -> truncatedTimestamp = truncates ? lastTimestamp : 0;
+                    case 2 -> log.overrideLog();
+                    case 3 -> log.truncatedTimestamp = truncates ? log.lastTimestamp : 0;
                     default -> runArchiver(index);
                 }
             }
             store.failsNow = () -> false;
-            for (int step = 0; step < 100; step++) {
-                appendEntry();
+            Arrays.fill(archivers, null);
+            for (int step = 0; step < 160; step++) {
+                boolean damages = step < 60;
+                store.damagesNow = () -> damages && random.nextInt(3) == 0;
+                log.appendEntry();
                 runArchiver(0);
             }
         }
 
         /** Returns the number of chains. */
         int checkArchive() throws IOException {
-            List<SegmentChain> chains = SegmentChain.listChains(segments);
+            ArchiveListing listing = ArchiveListing.readListing(store, LOG_ID);
+            List<SegmentChain> chains = Lists.transform(listing.ranges(), ArchivedRange::chain);
             SegmentChain newest = chains.getFirst();
-            assertThat(log.tailMap(newest.getLastTimestamp()).size() * STEP_NANOS)
+            assertThat(TimeUnit.MILLISECONDS.toNanos(
+                            log.entries.tailMap(newest.getLastTimestamp()).size() * ModelLog.STEP_MILLIS))
                     .as("the age of the archive's end")
                     .isLessThanOrEqualTo(LogArchiver.SEGMENT_INTERVAL_NANOS);
-            assertThat(readEntries(newest))
-                    .containsExactlyElementsOf(log.subMap(newest.getStartTimestamp(), newest.getLastTimestamp())
+            assertThat(readEntries(newest, newest.getLastTimestamp()))
+                    .containsExactlyElementsOf(log.entries
+                            .subMap(newest.getStartTimestamp(), newest.getLastTimestamp())
                             .values());
-            for (long timestamp : new TreeSet<>(allEntries.keySet())) {
-                boolean survives = log.containsKey(timestamp) || timestamp == lastTimestamp;
+            for (long timestamp : log.allEntries.keySet()) {
+                boolean survives = log.hasSurvived(timestamp);
                 if (!survives || random.nextInt(20) == 0) {
                     assertThat(newest.hasEntryBoundaries(new TreeSet<>(Set.of(timestamp))))
                             .as("a checkpoint at %d is usable", timestamp)
@@ -128,35 +145,34 @@ class ArchiveSimulationTest {
                 }
             }
             for (SegmentChain chain : chains) {
-                assertThat(readEntries(chain)).allMatch(entry -> entry.equals(allEntries.get(entry.lastTimestamp())));
+                assertThat(readEntries(chain, chain.getLastTimestamp()))
+                        .allMatch(entry -> entry.equals(log.allEntries.get(entry.lastTimestamp())));
             }
             if (!truncates) {
                 assertThat(chains).hasSize(1);
+                checkLostEntries(listing);
             }
             return chains.size();
         }
 
-        private static List<LogEntry> readEntries(SegmentChain chain) throws IOException {
-            List<LogEntry> entries = new ArrayList<>();
-            chain.readEntries(chain.getStartTimestamp(), chain.getLastTimestamp(), entries::add);
-            return entries;
-        }
-
-        private void appendEntry() {
-            nanos += STEP_NANOS;
-            maxTimestamp += 1 + random.nextInt(5);
-            LogEntry entry = new LogEntry(lastTimestamp, maxTimestamp, Bytes.wrap(new byte[] {1}), List.of());
-            log.put(lastTimestamp, entry);
-            allEntries.put(maxTimestamp, entry);
-            lastTimestamp = maxTimestamp;
-        }
-
-        private void overrideLog() {
-            for (int count = random.nextInt(40); count > 0 && log.size() > 4; count--) {
-                lastTimestamp = log.pollLastEntry().getKey();
+        /** A timestamp that was archived restores what the log held then, and with a warning if an override has lost that. */
+        private void checkLostEntries(ArchiveListing listing) throws IOException {
+            for (long timestamp : reportedTimestamps) {
+                List<String> warnings = new ArrayList<>();
+                ArchivedRange range = listing.findRange(timestamp, warnings::add);
+                assertThat(warnings).hasSize(log.hasSurvived(timestamp) ? 0 : 1);
+                if (!log.hasSurvived(timestamp)) {
+                    assertThat(readEntries(range.chain(), timestamp))
+                            .isEqualTo(log.listHistory(range.chain().getStartTimestamp(), timestamp));
+                    assertThat(listing.describeRanges()).anyMatch(line -> line.contains("force-rejoin"));
+                }
             }
-            truncatedTimestamp = Math.min(truncatedTimestamp, lastTimestamp);
-            appendEntry();
+        }
+
+        private static List<LogEntry> readEntries(SegmentChain chain, long timestamp) throws IOException {
+            List<LogEntry> entries = new ArrayList<>();
+            chain.readEntries(chain.getStartTimestamp(), timestamp, entries::add);
+            return entries;
         }
 
         private void runArchiver(int index) throws InterruptedException {
@@ -165,52 +181,19 @@ class ArchiveSimulationTest {
                     archivers[index] = new LogArchiver(
                             segments,
                             random.nextBoolean() ? reportedTimestamp : 0,
-                            this,
-                            () -> ClusterState.INITIAL.applyRecords(lastTimestamp, List.of()),
-                            () -> nanos,
-                            (timestamp, mayStartChain) -> {
-                                reportedTimestamp = timestamp;
-                                chainStartCount += mayStartChain ? 1 : 0;
+                            log,
+                            log::getState,
+                            log::getNanos,
+                            segment -> {
+                                assertThat(store.damagedKeys).doesNotContain(segments.formatKey(segment));
+                                reportedTimestamp = segment.lastTimestamp();
+                                reportedTimestamps.add(reportedTimestamp);
                             });
                 }
                 archivers[index].copyEntries();
             } catch (IOException _) {
                 archivers[index] = null;
             }
-        }
-
-        @Override
-        public Cursor openCursor(long afterTimestamp, Set<Integer> partitions) {
-            return new Cursor() {
-                private long position = afterTimestamp;
-
-                @Override
-                public Batch poll(long timeoutMillis) {
-                    if (position != lastTimestamp && !log.containsKey(position)) {
-                        divergenceCount++;
-                        long survivingTimestamp = position;
-                        while (!log.containsKey(survivingTimestamp)) {
-                            survivingTimestamp =
-                                    allEntries.get(survivingTimestamp).previousTimestamp();
-                        }
-                        return new Batch.Diverged(survivingTimestamp, Bytes.EMPTY);
-                    }
-                    if (position < truncatedTimestamp) {
-                        return new Batch.Truncated();
-                    }
-                    List<LogEntry> entries = List.copyOf(log.tailMap(position).values());
-                    position = lastTimestamp;
-                    return new Batch.Entries(entries);
-                }
-
-                @Override
-                public boolean isStartVerified() {
-                    return true;
-                }
-
-                @Override
-                public void close() {}
-            };
         }
     }
 }

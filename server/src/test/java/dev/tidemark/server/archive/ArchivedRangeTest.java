@@ -6,13 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.worker.partition.Manifest;
-import dev.tidemark.worker.store.Horizon;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +61,10 @@ class ArchivedRangeTest {
         bases.writePart(BaseBackups.generateId(90), 0, 0, List.of());
 
         for (long minTimestamp = 20; minTimestamp <= 200; minTimestamp++) {
-            ArchiveRetention.deleteObsoleteObjects(store, LOG_ID, listRanges(), minTimestamp);
+            ArchiveListing listing = ArchiveListing.readListing(store, LOG_ID);
+            ArchiveRetention.deleteAbandonedParts(bases, listing);
+            ArchiveRetention.deleteObjectsBefore(
+                    store, LOG_ID, ArchiveRetention.findReplacement(listing, minTimestamp));
             assertThat(LongStream.rangeClosed(Math.min(minTimestamp, 80), 100)).allMatch(this::isRestorable);
         }
         assertThat(bases.listIds()).hasSize(1);
@@ -110,6 +109,7 @@ class ArchivedRangeTest {
 
     private void assertUnreadable(SegmentChain chain, String key, byte[] contents) {
         store.objects.put(key, contents);
+        assertThatThrownBy(() -> ArchiveFormat.verifyObject(store, key)).isInstanceOf(DamagedArchiveException.class);
         assertThatThrownBy(() -> chain.readEntries(10, 30, entry -> {
                     throw new AssertionError("delivered " + entry);
                 }))
@@ -118,7 +118,7 @@ class ArchivedRangeTest {
 
     private List<ArchivedRange> listRanges() {
         try {
-            return ArchivedRange.listRanges(store, LOG_ID);
+            return ArchiveListing.readListing(store, LOG_ID).ranges();
         } catch (IOException failure) {
             throw new AssertionError(failure);
         }
@@ -136,14 +136,8 @@ class ArchivedRangeTest {
     }
 
     private String writeBase(long startTimestamp, long checkpointTimestamp) throws IOException {
-        String id = BaseBackups.generateId(startTimestamp);
-        Manifest manifest = new Manifest(
-                0, checkpointTimestamp, Catalog.INITIAL, Horizon.INITIAL, Map.of(), List.of(), 0, List.of(), List.of());
-        bases.writePart(id, 0, 0, List.of());
-        bases.writeDescription(new BaseBackup(
-                id,
-                ClusterState.INITIAL.applyRecords(startTimestamp, List.of()),
-                List.of(new BaseBackup.ArchivedCheckpoint(manifest, 1))));
-        return id;
+        ClusterState start = ClusterState.INITIAL.applyRecords(startTimestamp, List.of());
+        return TestBases.writeBase(bases, start, checkpointTimestamp, TestBases.Kind.VERIFIED)
+                .id();
     }
 }

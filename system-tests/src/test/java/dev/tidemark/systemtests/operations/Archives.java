@@ -38,6 +38,16 @@ final class Archives {
                 status -> status.restorableSince() > 0 && status.archivedTimestamp() >= timestamp);
     }
 
+    static int findArchiverId(TestCluster cluster) throws IOException {
+        for (int nodeId = 1; ; nodeId++) {
+            String output =
+                    Files.readString(cluster.getLocalCluster().getNode(nodeId).getLogFile());
+            if (output.lastIndexOf("this node writes") > output.lastIndexOf("this node no longer writes")) {
+                return nodeId;
+            }
+        }
+    }
+
     /** Runs {@code backup export} with the archive of {@code cluster}, which need not be running. */
     static CommandResult exportBackup(TestCluster cluster, Object time, Path file) throws Exception {
         Files.deleteIfExists(file);

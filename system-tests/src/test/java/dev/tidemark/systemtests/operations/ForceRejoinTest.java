@@ -3,6 +3,7 @@ package dev.tidemark.systemtests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
 import dev.tidemark.systemtests.fixture.CommandResult;
@@ -16,6 +17,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,8 @@ class ForceRejoinTest {
             execute(cluster, 1, "CREATE PUBLICATION accounts FOR TABLE accounts");
             execute(cluster, 1, "SELECT tidemark.create_slot('earlier', 'accounts')");
             execute(cluster, 1, "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
+            long expiryTimestamp = cluster.getReport().lastTimestamp() - 5 * OutcomeHorizon.MAX_ID_LEAD_MICROS;
+            cluster.expireOutcomes(expiryTimestamp);
             Archives.waitUntilRestorable(cluster);
             // Without node 4, a commit proves that node 3 has everything so far.
             cluster.killNodes(4);
@@ -58,6 +63,14 @@ class ForceRejoinTest {
 
             forceRejoin(cluster);
 
+            // The lost entries may have expired the outcome of an id with this time.
+            long idMillis = (expiryTimestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS) / 1_000 - 1;
+            assertThat(queryLong(
+                            cluster,
+                            1,
+                            "SELECT count(*) FROM tidemark.outcome('timed:%d:a') WHERE status = 'unknown'"
+                                    .formatted(idMillis)))
+                    .isOne();
             execute(cluster, 2, "SELECT tidemark.create_slot('later', 'accounts')");
             assertThat(
                             queryLong(
@@ -81,10 +94,23 @@ class ForceRejoinTest {
         }
     }
 
-    /** The archive holds lost entries up to {@code lostTimestamp}, but restores only the surviving history. */
+    /** The archive holds lost entries up to {@code lostTimestamp}. Only a restore of that time includes them. */
     private static void verifyArchive(TestCluster cluster, long lostTimestamp, Path file) throws Exception {
         Archives.waitUntilRestorable(cluster);
-        for (Object time : List.of(lostTimestamp, "latest")) {
+        CommandResult lost = Archives.exportBackup(cluster, lostTimestamp, file);
+        lost.getSuccessfulOutput();
+        Map<String, List<String>> lostTables = Archives.readTables(file);
+        assertThat(lostTables.get("accounts"))
+                .hasSize(100)
+                .filteredOn(row -> row.endsWith(", 3]"))
+                .hasSize(50);
+        assertThat(lostTables.get("events")).hasSize(1);
+        assertThat(lostTables.get("lost")).containsExactly("[1]");
+        Matcher warning = Pattern.compile("warning: force-rejoin.* --until (\\d+) excludes")
+                .matcher(lost.errorOutput());
+        assertThat(warning.find()).as(lost.errorOutput()).isTrue();
+
+        for (String time : List.of(warning.group(1), "latest")) {
             Archives.exportBackup(cluster, time, file).getSuccessfulOutput();
             Map<String, List<String>> tables = Archives.readTables(file);
             assertThat(tables.get("accounts")).hasSize(100).allMatch(row -> row.endsWith(", 2]"));

@@ -13,7 +13,6 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.postgres.PostgresServer;
 import dev.tidemark.systemtests.views.ViewMetrics;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -61,7 +60,7 @@ class PointInTimeRecoveryTest {
                 }
                 takeBaseBackupDuringASweep(source, credentials);
                 assertAlertRulesAreValid(source);
-                source.killNodes(findArchiverId(source));
+                source.killNodes(Archives.findArchiverId(source));
                 pipelineTimestamp = runStatements(source);
                 Archives.waitUntilRestorable(source);
                 source.killNodes(1, 2, 3);
@@ -249,16 +248,6 @@ class PointInTimeRecoveryTest {
                             .toList());
         }
         return rowsByName;
-    }
-
-    private static int findArchiverId(TestCluster cluster) throws IOException {
-        for (int nodeId = 1; ; nodeId++) {
-            String output =
-                    Files.readString(cluster.getLocalCluster().getNode(nodeId).getLogFile());
-            if (output.lastIndexOf("this node writes") > output.lastIndexOf("this node no longer writes")) {
-                return nodeId;
-            }
-        }
     }
 
     private static void assertAlertRulesAreValid(TestCluster cluster) throws Exception {

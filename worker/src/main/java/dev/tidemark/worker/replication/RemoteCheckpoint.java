@@ -76,8 +76,8 @@ public final class RemoteCheckpoint implements AutoCloseable {
         } while (offset < part.fileBytes());
     }
 
-    /** Asks the worker to verify a run that has arrived damaged. */
-    void requestVerification(long runId) {
+    /** Asks the worker to verify a run that has arrived damaged. The checkpoint may be closed. */
+    public void requestVerification(long runId) {
         var request = new CheckpointProtocol.VerifyRun(getManifest().partition(), runId);
         transport.call(worker, CheckpointProtocol.VERIFY, request, READ_TIMEOUT_MILLIS);
     }

@@ -1,0 +1,121 @@
+package dev.tidemark.server.archive;
+
+import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.sequencer.Batch;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.log.LogEntry;
+import dev.tidemark.log.LogFeed;
+import dev.tidemark.worker.store.Cursor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** A log with one entry in each step of virtual time. It can be truncated and overridden, and its timestamps can jump. */
+final class ModelLog implements LogFeed {
+    static final long STEP_MILLIS = 500;
+
+    /** The surviving entries by their previous timestamp. */
+    final TreeMap<Long, LogEntry> entries = new TreeMap<>();
+
+    /** Every entry that was ever committed, by its last timestamp. */
+    final TreeMap<Long, LogEntry> allEntries = new TreeMap<>();
+
+    final Map<Long, Long> servedMillisByTimestamp = new HashMap<>();
+    long lastTimestamp;
+    long truncatedTimestamp;
+    long servedMillis;
+    int divergenceCount;
+
+    private final Random random;
+    private long maxTimestamp;
+
+    ModelLog(Random random) {
+        this.random = random;
+    }
+
+    long getNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(servedMillis);
+    }
+
+    ClusterState getState() {
+        return ClusterState.INITIAL.applyRecords(
+                lastTimestamp, List.of(new ControlRecord.RetentionAdvanced(0, 0, 0, servedMillis)));
+    }
+
+    void appendEntry() {
+        servedMillis += STEP_MILLIS;
+        maxTimestamp += TimeUnit.MILLISECONDS.toMicros(STEP_MILLIS) + random.nextInt(5);
+        LogEntry entry = new LogEntry(lastTimestamp, maxTimestamp, Bytes.wrap(new byte[] {1}), List.of());
+        entries.put(lastTimestamp, entry);
+        allEntries.put(maxTimestamp, entry);
+        servedMillisByTimestamp.put(maxTimestamp, servedMillis);
+        lastTimestamp = maxTimestamp;
+    }
+
+    void advanceClock(Duration jump) {
+        maxTimestamp += TimeUnit.MICROSECONDS.convert(jump);
+    }
+
+    void overrideLog() {
+        for (int count = random.nextInt(40); count > 0 && entries.size() > 4; count--) {
+            lastTimestamp = entries.pollLastEntry().getKey();
+        }
+        truncatedTimestamp = Math.min(truncatedTimestamp, lastTimestamp);
+        appendEntry();
+    }
+
+    boolean hasSurvived(long timestamp) {
+        return timestamp == lastTimestamp || entries.containsKey(timestamp);
+    }
+
+    /** Returns the entries after {@code afterTimestamp} that the log held when {@code timestamp} was its end. */
+    List<LogEntry> listHistory(long afterTimestamp, long timestamp) {
+        List<LogEntry> history = new ArrayList<>();
+        for (long end = timestamp;
+                end > afterTimestamp;
+                end = allEntries.get(end).previousTimestamp()) {
+            history.add(allEntries.get(end));
+        }
+        return history.reversed();
+    }
+
+    @Override
+    public Cursor openCursor(long afterTimestamp, Set<Integer> partitions) {
+        return new Cursor() {
+            private long position = afterTimestamp;
+
+            @Override
+            public Batch poll(long timeoutMillis) {
+                if (!hasSurvived(position)) {
+                    divergenceCount++;
+                    long survivingTimestamp = position;
+                    while (!entries.containsKey(survivingTimestamp)) {
+                        survivingTimestamp = allEntries.get(survivingTimestamp).previousTimestamp();
+                    }
+                    return new Batch.Diverged(survivingTimestamp, Bytes.EMPTY);
+                }
+                if (position < truncatedTimestamp) {
+                    return new Batch.Truncated();
+                }
+                List<LogEntry> next = List.copyOf(entries.tailMap(position).values());
+                position = lastTimestamp;
+                return new Batch.Entries(next);
+            }
+
+            @Override
+            public boolean isStartVerified() {
+                return true;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+}
