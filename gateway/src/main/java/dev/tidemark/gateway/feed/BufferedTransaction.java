@@ -1,10 +1,9 @@
 package dev.tidemark.gateway.feed;
 
-import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.UpdateOrder;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -14,52 +13,59 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction whose changes are all in memory. Its updates of unique keys are split only if they form a cycle. */
 final class BufferedTransaction implements TransactionCursor {
-    private final Iterator<FeedChange> unreadChanges;
-    private final long positionCount;
+    private final FeedTables tables;
+    private final List<KeyChange> changes;
+
+    /** The part of {@link #changes} with the phase {@link FeedPhase#UNIQUE_UPDATE}. */
+    private final List<KeyChange> uniqueUpdates;
+
+    private Iterator<UpdateOrder.Step> unreadSteps = Collections.emptyIterator();
+    private int nextIndex;
 
     /** {@code changes} are in the order of partition, table and key, and must have no {@link FeedPhase#SPLIT_NET_UPDATES}. It reorders them. */
-    BufferedTransaction(PartitionChanges.Scope scope, List<KeyChange> changes) {
+    BufferedTransaction(FeedTables tables, List<KeyChange> changes) {
+        this.tables = tables;
+        this.changes = changes;
         changes.sort(Comparator.comparing(KeyChange::phase));
-        if (!changes.isEmpty() && changes.getFirst().phase().isMarker()) {
-            removeSkippedChanges(changes);
+        Set<Integer> skippedIds = new HashSet<>();
+        for (; nextIndex < changes.size() && changes.get(nextIndex).phase().isMarker(); nextIndex++) {
+            skippedIds.add(changes.get(nextIndex).tableId());
         }
-        List<FeedChange> ordered = new ArrayList<>(changes.size());
-        int uniqueUpdateCount = 0;
-        for (int index = 0; index < changes.size(); ) {
-            int startIndex = index;
-            while (index < changes.size() && changes.get(index).phase() == FeedPhase.UNIQUE_UPDATE) {
-                index++;
-            }
-            if (index > startIndex) {
-                List<KeyChange> updates = changes.subList(startIndex, index);
-                uniqueUpdateCount = updates.size();
-                UpdateOrder.orderUpdates(List.copyOf(Lists.transform(updates, scope::computeTransfer)))
-                        .forEach(step -> ordered.add(scope.resolveChange(updates.get(step.index()), step.part())));
-            } else if (!changes.get(index++).phase().isMarker()) {
-                ordered.add(scope.resolveChange(changes.get(startIndex), UpdateOrder.Part.WHOLE));
-            }
+        if (!skippedIds.isEmpty()) {
+            changes.removeIf(change -> skippedIds.contains(change.tableId())
+                    && !change.phase().isMarker()
+                    && change.phase() != FeedPhase.AFTER_REWRITE);
         }
-        unreadChanges = ordered.iterator();
-        positionCount = changes.size() + uniqueUpdateCount;
+        uniqueUpdates = changes.subList(findPhaseEnd(FeedPhase.UPDATE), findPhaseEnd(FeedPhase.UNIQUE_UPDATE));
     }
 
-    private static void removeSkippedChanges(List<KeyChange> changes) {
-        Set<Integer> skippedIds = new HashSet<>();
-        changes.stream()
-                .takeWhile(change -> change.phase().isMarker())
-                .forEach(marker -> skippedIds.add(marker.tableId()));
-        changes.removeIf(change -> skippedIds.contains(change.tableId())
-                && !change.phase().isMarker()
-                && change.phase() != FeedPhase.AFTER_REWRITE);
+    private int findPhaseEnd(FeedPhase phase) {
+        int index = 0;
+        while (index < changes.size() && changes.get(index).phase().compareTo(phase) <= 0) {
+            index++;
+        }
+        return index;
     }
 
     @Override
     public long getPositionCount() {
-        return positionCount;
+        return changes.size() + uniqueUpdates.size();
     }
 
     @Override
     public @Nullable FeedChange readChange() {
-        return unreadChanges.hasNext() ? unreadChanges.next() : null;
+        if (nextIndex < changes.size() && changes.get(nextIndex).phase() == FeedPhase.UNIQUE_UPDATE) {
+            nextIndex += uniqueUpdates.size();
+            unreadSteps = UpdateOrder.orderUpdates(
+                            uniqueUpdates.stream().map(tables::computeTransfer).toList())
+                    .iterator();
+        }
+        if (unreadSteps.hasNext()) {
+            UpdateOrder.Step step = unreadSteps.next();
+            return tables.resolveChange(uniqueUpdates.get(step.index()), step.part());
+        }
+        return nextIndex < changes.size()
+                ? tables.resolveChange(changes.get(nextIndex++), UpdateOrder.Part.WHOLE)
+                : null;
     }
 }

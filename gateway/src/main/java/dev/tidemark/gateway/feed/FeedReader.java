@@ -30,6 +30,7 @@ public final class FeedReader implements AutoCloseable {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
     private static final int CHANGE_OBJECT_BYTES = 128;
+    private static final int RESERVATION_STEP_BYTES = 64 << 10;
 
     /** The keys of an update and its index in their order. */
     private static final int UNIQUE_UPDATE_BYTES = 384;
@@ -68,7 +69,7 @@ public final class FeedReader implements AutoCloseable {
         memory = parentMemory.createChild();
         source = coordinator.openSource(cancellation).withMemory(memory);
         restart = start;
-        scope = new PartitionChanges.Scope(source, coordinator.getCatalog(), 0, new TreeMap<>());
+        scope = new PartitionChanges.Scope(source, coordinator.getCatalog(), 0, new FeedTables(new TreeMap<>()));
     }
 
     /** Returns the boundary after the last transaction that {@link #readTransaction} has returned, or at the end of the window. */
@@ -91,7 +92,7 @@ public final class FeedReader implements AutoCloseable {
                     source,
                     coordinator.getCatalog(),
                     coordinator.getTopology().getPartitionCount(),
-                    feed.collectTables(slot, firstTimestamp));
+                    new FeedTables(feed.collectTables(slot, firstTimestamp)));
             nextVersionTimestamp = feed.findNextVersionTimestamp(firstTimestamp);
         }
         windowEnd = Math.max(restart.timestamp(), Longs.min(latest, maxTimestamp, nextVersionTimestamp - 1));
@@ -110,9 +111,9 @@ public final class FeedReader implements AutoCloseable {
             return null;
         }
         if (tryBufferChanges()) {
-            transaction = new BufferedTransaction(scope, buffered);
+            transaction = new BufferedTransaction(scope.tables(), buffered);
         } else {
-            buffered.clear();
+            closeTransaction();
             replaceChanges(new PartitionChanges(List.of()));
             transaction = new LargeTransaction(scope, timestamp, memory);
         }
@@ -152,19 +153,21 @@ public final class FeedReader implements AutoCloseable {
     /** Only a transaction that was too large for its gateway's memory has its updates split, so that needs no buffered form. */
     private boolean tryBufferChanges() {
         long byteCount = 0;
-        long uniqueUpdateCount = 0;
+        long heapBytes = 0;
         while (byteCount <= MAX_BUFFERED_BYTES && changes.pollChange() instanceof KeyChange change) {
             if (change.phase() == FeedPhase.SPLIT_NET_UPDATES) {
                 return false;
             }
             buffered.add(change);
             byteCount += CHANGE_OBJECT_BYTES + change.getByteCount();
-            uniqueUpdateCount += change.phase() == FeedPhase.UNIQUE_UPDATE ? 1 : 0;
-        }
-        long heapBytes = byteCount + uniqueUpdateCount * UNIQUE_UPDATE_BYTES;
-        if (heapBytes > reservedBytes) {
-            memory.addBytes(heapBytes - reservedBytes);
-            reservedBytes = heapBytes;
+            heapBytes += CHANGE_OBJECT_BYTES
+                    + change.getByteCount()
+                    + (change.phase() == FeedPhase.UNIQUE_UPDATE ? UNIQUE_UPDATE_BYTES : 0);
+            if (heapBytes - reservedBytes >= RESERVATION_STEP_BYTES) {
+                long addedBytes = heapBytes - reservedBytes;
+                reservedBytes = heapBytes;
+                memory.reserveBytes(addedBytes);
+            }
         }
         return byteCount <= MAX_BUFFERED_BYTES;
     }
@@ -175,6 +178,10 @@ public final class FeedReader implements AutoCloseable {
         }
         transaction = null;
         buffered.clear();
+        if (reservedBytes > 0) {
+            memory.addBytes(-reservedBytes);
+            reservedBytes = 0;
+        }
     }
 
     private void readRestOfWindow() {

@@ -63,7 +63,7 @@ final class LargeTransaction implements TransactionCursor {
     }
 
     private void applyMarkers() {
-        SortedMap<Integer, PublishedTable> tables = new TreeMap<>(scope.getTables());
+        SortedMap<Integer, PublishedTable> tables = new TreeMap<>(scope.tables().getTablesById());
         visitPhase(
                 FeedPhase.SKIP_NET_CHANGES,
                 marker -> tables.computeIfPresent(marker.tableId(), (_, table) -> table.withCopiedRows()));
@@ -98,10 +98,10 @@ final class LargeTransaction implements TransactionCursor {
             Part splitPart = Objects.requireNonNull(pass).splitPart();
             if (change.phase() == FeedPhase.UNIQUE_UPDATE && isSplit(change)) {
                 hasSplitUpdates = true;
-                return scope.resolveChange(change, splitPart);
+                return scope.tables().resolveChange(change, splitPart);
             }
             if (splitPart != Part.INSERTION) {
-                return scope.resolveChange(change, Part.WHOLE);
+                return scope.tables().resolveChange(change, Part.WHOLE);
             }
         }
     }
@@ -117,8 +117,8 @@ final class LargeTransaction implements TransactionCursor {
         }
         unreadCount = Objects.requireNonNull(counts.get(phase));
         if (phase == FeedPhase.UNIQUE_UPDATE && releasedKeys == null) {
-            releasedKeys =
-                    collectReleasedKeys(Math.min(unreadCount * scope.countMaxUniqueKeys(), MAX_FILTER_KEY_COUNT));
+            releasedKeys = collectReleasedKeys(
+                    Math.min(unreadCount * scope.tables().countMaxUniqueKeys(), MAX_FILTER_KEY_COUNT));
         }
         changes = scope.readChanges(timestamp - 1, timestamp, phase);
         changes.startNextTimestamp();
@@ -131,13 +131,15 @@ final class LargeTransaction implements TransactionCursor {
                 BloomFilter.create(Funnels.byteArrayFunnel(), expectedCount, FALSE_SPLIT_PROBABILITY);
         visitPhase(
                 FeedPhase.UNIQUE_UPDATE,
-                update -> scope.computeTransfer(update).releasedKeys().forEach(key -> keys.put(key.getArray())));
+                update ->
+                        scope.tables().computeTransfer(update).releasedKeys().forEach(key -> keys.put(key.getArray())));
         return keys;
     }
 
     private boolean isSplit(KeyChange update) {
         BloomFilter<byte[]> keys = Objects.requireNonNull(releasedKeys);
-        return Iterables.any(scope.computeTransfer(update).acquiredKeys(), key -> keys.mightContain(key.getArray()));
+        return Iterables.any(
+                scope.tables().computeTransfer(update).acquiredKeys(), key -> keys.mightContain(key.getArray()));
     }
 
     private void visitPhase(FeedPhase phase, Consumer<KeyChange> visitor) {

@@ -1,27 +1,20 @@
 package dev.tidemark.gateway.feed;
 
-import com.google.common.collect.Maps;
 import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
-import dev.tidemark.commit.slot.UniqueKeys;
-import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.gateway.read.ChangePageCursor;
 import dev.tidemark.gateway.read.ClusterSource;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,62 +29,9 @@ final class PartitionChanges implements AutoCloseable {
     private int cursorIndex;
 
     /** The tables of one window, and where to read them. */
-    static final class Scope {
-        private final ClusterSource source;
-        private final Catalog catalog;
-        private final int partitionCount;
-        private final SortedMap<Integer, PublishedTable> tables;
-        private final Map<Integer, List<PublishedTable.PublishedColumn>> addedKeys;
-        private final Map<Integer, List<PublishedTable.PublishedColumn>> uniqueColumns;
-        private final Map<Integer, UniqueKeys> uniqueKeysByTableId = new HashMap<>();
-
-        Scope(ClusterSource source, Catalog catalog, int partitionCount, SortedMap<Integer, PublishedTable> tables) {
-            this.source = source;
-            this.catalog = catalog;
-            this.partitionCount = partitionCount;
-            this.tables = tables;
-            addedKeys = collectColumns(tables, PublishedTable::addedKey);
-            uniqueColumns = collectColumns(tables, PublishedTable::listUniqueColumns);
-        }
-
-        private static Map<Integer, List<PublishedTable.PublishedColumn>> collectColumns(
-                Map<Integer, PublishedTable> tables,
-                Function<PublishedTable, List<PublishedTable.PublishedColumn>> selector) {
-            return Map.copyOf(
-                    Maps.filterValues(Maps.transformValues(tables, selector::apply), columns -> !columns.isEmpty()));
-        }
-
-        SortedMap<Integer, PublishedTable> getTables() {
-            return tables;
-        }
-
-        Scope withTables(SortedMap<Integer, PublishedTable> newTables) {
-            return new Scope(source, catalog, partitionCount, newTables);
-        }
-
-        FeedChange resolveChange(KeyChange change, UpdateOrder.Part part) {
-            return new FeedChange(
-                    getTable(change.tableId()).getStatementTable(change.versionIndex()),
-                    change.oldRow(),
-                    change.newRow(),
-                    part);
-        }
-
-        /** Returns the greatest number of unique keys that a table has. */
-        int countMaxUniqueKeys() {
-            return tables.values().stream()
-                    .mapToInt(table -> table.uniqueKeys().size())
-                    .reduce(0, Math::max);
-        }
-
-        UniqueKeys.Transfer computeTransfer(KeyChange update) {
-            return uniqueKeysByTableId
-                    .computeIfAbsent(update.tableId(), tableId -> new UniqueKeys(getTable(tableId)))
-                    .computeTransfer(Objects.requireNonNull(update.oldRow()), Objects.requireNonNull(update.newRow()));
-        }
-
-        private PublishedTable getTable(int tableId) {
-            return Objects.requireNonNull(tables.get(tableId));
+    record Scope(ClusterSource source, Catalog catalog, int partitionCount, FeedTables tables) {
+        Scope withTables(SortedMap<Integer, PublishedTable> tablesById) {
+            return new Scope(source, catalog, partitionCount, new FeedTables(tablesById));
         }
 
         /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code phase}. */
@@ -120,12 +60,12 @@ final class PartitionChanges implements AutoCloseable {
                 long afterTimestamp, long timestamp, @Nullable FeedPhase phase, int pageBytes) {
             List<Integer> tableIds = Stream.concat(
                             Stream.of(SystemTables.STATEMENT_CHANGES.id()),
-                            tables.values().stream()
+                            tables.getTablesById().values().stream()
                                     .filter(table -> !table.hasCopiedRows())
                                     .map(PublishedTable::id))
                     .toList();
-            Set<Integer> publishedIds = Set.copyOf(tables.keySet());
-            return IntStream.range(0, tables.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
+            Set<Integer> publishedIds = Set.copyOf(tables.getTablesById().keySet());
+            return IntStream.range(0, publishedIds.isEmpty() || afterTimestamp == timestamp ? 0 : partitionCount)
                     .mapToObj(partition -> new ChangePageCursor(
                             source,
                             catalog,
@@ -133,13 +73,13 @@ final class PartitionChanges implements AutoCloseable {
                             (cursor, largeChanges) -> new WorkerProtocol.ReadChanges(
                                     tableIds,
                                     publishedIds,
-                                    addedKeys,
+                                    tables.getAddedKeys(),
                                     phase,
                                     afterTimestamp,
                                     timestamp,
                                     pageBytes,
                                     cursor,
-                                    uniqueColumns,
+                                    tables.getUniqueColumns(),
                                     largeChanges)))
                     .toList();
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.replication;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.PublishedTable.PublishedColumn;
 import dev.tidemark.commit.slot.UpdateOrder;
@@ -13,6 +14,7 @@ import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.syntax.QualifiedName;
+import dev.tidemark.sql.value.OutputExpansion;
 import dev.tidemark.sql.value.TypeNames;
 import dev.tidemark.sql.value.ValueFormats;
 import java.nio.ByteBuffer;
@@ -54,10 +56,17 @@ final class PgOutputEncoder {
         /** The columns of the key whose equal values can be written differently, like 1.5 and 1.50. */
         private final List<PublishedColumn> inexactKey;
 
+        private final OutputExpansion expansion;
+        private final long missingValueBytes;
         private boolean isDescribed;
 
         TableState(PublishedTable table, Set<String> publicationNames) {
             this.table = table;
+            expansion = new OutputExpansion(Lists.transform(table.columns(), PublishedColumn::type));
+            missingValueBytes = table.columns().stream()
+                    .filter(column -> column.missingValue() != null)
+                    .mapToLong(column -> Row.estimateValueBytes(column.missingValue()))
+                    .sum();
             inexactKey = table.columns().stream()
                     .filter(column -> column.isKey()
                             && !EXACT_KINDS.contains(column.type().kind()))
@@ -95,6 +104,28 @@ final class PgOutputEncoder {
             return operations.contains(operation) ? operation : null;
         }
         return part == UpdateOrder.Part.INSERTION && operations.contains(Operation.UPDATE) ? Operation.UPDATE : null;
+    }
+
+    /** Returns about how many bytes the message of {@code change} has at most. */
+    long estimateMessageBytes(FeedChange change) {
+        TableState state = getState(change.table());
+        return estimateTupleBytes(state, change.oldRow()) + estimateTupleBytes(state, change.newRow());
+    }
+
+    private static long estimateTupleBytes(TableState state, @Nullable Row row) {
+        if (row == null) {
+            return 0;
+        }
+        long byteCount = row.getEncoded().length + state.missingValueBytes;
+        if (!state.expansion.hasExpandingColumns()) {
+            return byteCount;
+        }
+        List<PublishedColumn> columns = state.table.columns();
+        @Nullable Object[] values = new Object[columns.size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = columns.get(index).getValue(row);
+        }
+        return byteCount + state.expansion.estimateTotalBytes(Row.of(values));
     }
 
     void writeKeepalive(long position, boolean requestsReply) {

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.replication;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.feed.FeedChange;
 import dev.tidemark.gateway.feed.FeedReader;
@@ -16,6 +17,7 @@ import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.OutputBuffer;
 import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.value.FeedPositions;
+import dev.tidemark.sql.value.ValueMeter;
 import dev.tidemark.transport.loop.CarrierLoop;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,10 @@ final class ReplicationStream {
 
     private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int FLUSH_BYTES = 64 << 10;
+
+    /** The encoder's buffer can have twice the size of a message, and its values and the output are further copies. */
+    private static final int MESSAGE_COPY_COUNT = 4;
+
     private static final int CHANGES_PER_INPUT_CHECK = 1024;
     private static final int STATUS_UPDATE_BYTES = 34;
     private static final int FLUSHED_POSITION_OFFSET = 9;
@@ -36,6 +42,7 @@ final class ReplicationStream {
 
     private final SessionActivity activity;
     private final OutputBuffer output;
+    private final MemoryContext memory;
     private final MessageReader reader;
     private final SlotLease lease;
     private final FeedReader feed;
@@ -68,6 +75,7 @@ final class ReplicationStream {
             Runnable accessCheck) {
         this.activity = resources.activity();
         this.output = resources.writer().getOutput();
+        this.memory = resources.work().getMemory();
         this.reader = reader;
         this.lease = lease;
         this.feed = feed;
@@ -137,13 +145,28 @@ final class ReplicationStream {
                     encoder.writeBegin(transaction);
                     hasBegun = true;
                 }
-                encoder.writeChange(position, operation, change);
-                sentPosition = Math.max(sentPosition, position);
+                sendChange(position, operation, change);
             }
             exchangeMessagesIfDue();
         }
         if (hasBegun && !isFinished) {
             encoder.writeCommit(transaction);
+        }
+    }
+
+    /** A large message waits for its memory, and keeps it until the client can take more. */
+    private void sendChange(long position, Operation operation, FeedChange change) {
+        long messageBytes = encoder.estimateMessageBytes(change);
+        if (messageBytes < ValueMeter.LARGE_BYTES) {
+            encoder.writeChange(position, operation, change);
+            sentPosition = Math.max(sentPosition, position);
+            return;
+        }
+        try (MemoryContext copies = memory.createChild()) {
+            copies.acquireBytes(MESSAGE_COPY_COUNT * messageBytes);
+            MemoryContext.UNTRACKED.run(() -> encoder.writeChange(position, operation, change));
+            sentPosition = Math.max(sentPosition, position);
+            exchangeMessages();
         }
     }
 

@@ -42,6 +42,10 @@ public final class OutputExpansion {
                         || Math.abs(type.scale()) > MAX_IGNORED_LENGTH);
     }
 
+    public boolean hasExpandingColumns() {
+        return expandingColumns.length > 0;
+    }
+
     public long estimateTotalBytes(Row row) {
         long byteCount = 0;
         for (int column : expandingColumns) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -212,6 +213,24 @@ class StrictConsumerTest {
         }
 
         assertThat(applySeats(13)).startsWith(Map.of('I', 12L)).endsWith(Map.of('U', 1L));
+    }
+
+    @Test
+    void rowWhoseTextExceedsTheMemoryEndsOnlyItsStream() throws SQLException {
+        createSeats("insert, update, delete, truncate");
+        executeAll(
+                writer,
+                IntStream.range(0, 200)
+                        .mapToObj(index -> "ADD note_" + index + " char(10000000) DEFAULT 'a'")
+                        .collect(Collectors.joining(", ", "ALTER TABLE seats ", "")),
+                "INSERT INTO seats VALUES (1)");
+
+        try (FeedConsumer consumer = new FeedConsumer(getUrl(), "seats", "seats")) {
+            assertThatThrownBy(consumer::readTransaction)
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
+        }
+        assertThat(listRows(writer, "SELECT id FROM seats")).hasSize(1);
     }
 
     @Test

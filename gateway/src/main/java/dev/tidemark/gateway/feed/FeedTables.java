@@ -1,0 +1,82 @@
+package dev.tidemark.gateway.feed;
+
+import com.google.common.collect.Maps;
+import dev.tidemark.commit.protocol.ChangePage.KeyChange;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.commit.slot.PublishedTable.PublishedColumn;
+import dev.tidemark.commit.slot.UniqueKeys;
+import dev.tidemark.commit.slot.UpdateOrder;
+import dev.tidemark.core.Row;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of one window. It decodes only copies of the rows of a change, because a row keeps its values, which can take ten times its
+ * encoding. One thread uses it.
+ */
+final class FeedTables {
+    private final SortedMap<Integer, PublishedTable> tablesById;
+    private final Map<Integer, List<PublishedColumn>> addedKeys;
+    private final Map<Integer, List<PublishedColumn>> uniqueColumns;
+    private final Map<Integer, UniqueKeys> uniqueKeysByTableId = new HashMap<>();
+
+    FeedTables(SortedMap<Integer, PublishedTable> tablesById) {
+        this.tablesById = tablesById;
+        addedKeys = collectColumns(tablesById, PublishedTable::addedKey);
+        uniqueColumns = collectColumns(tablesById, PublishedTable::listUniqueColumns);
+    }
+
+    private static Map<Integer, List<PublishedColumn>> collectColumns(
+            Map<Integer, PublishedTable> tables, Function<PublishedTable, List<PublishedColumn>> selector) {
+        return Map.copyOf(
+                Maps.filterValues(Maps.transformValues(tables, selector::apply), columns -> !columns.isEmpty()));
+    }
+
+    SortedMap<Integer, PublishedTable> getTablesById() {
+        return tablesById;
+    }
+
+    Map<Integer, List<PublishedColumn>> getAddedKeys() {
+        return addedKeys;
+    }
+
+    Map<Integer, List<PublishedColumn>> getUniqueColumns() {
+        return uniqueColumns;
+    }
+
+    /** Returns the greatest number of unique keys that a table has. */
+    int countMaxUniqueKeys() {
+        return tablesById.values().stream()
+                .mapToInt(table -> table.uniqueKeys().size())
+                .reduce(0, Math::max);
+    }
+
+    FeedChange resolveChange(KeyChange change, UpdateOrder.Part part) {
+        return new FeedChange(
+                getTable(change.tableId()).getStatementTable(change.versionIndex()),
+                copyRow(change.oldRow()),
+                copyRow(change.newRow()),
+                part);
+    }
+
+    UniqueKeys.Transfer computeTransfer(KeyChange update) {
+        return uniqueKeysByTableId
+                .computeIfAbsent(update.tableId(), tableId -> new UniqueKeys(getTable(tableId)))
+                .computeTransfer(
+                        Objects.requireNonNull(copyRow(update.oldRow())),
+                        Objects.requireNonNull(copyRow(update.newRow())));
+    }
+
+    private PublishedTable getTable(int tableId) {
+        return Objects.requireNonNull(tablesById.get(tableId));
+    }
+
+    private static @Nullable Row copyRow(@Nullable Row row) {
+        return row == null ? null : Row.wrapEncoded(row.getEncoded());
+    }
+}
