@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A load that outgrows its memory moves its rows and free numbers to {@link SpilledSlots}, where they stay.
  */
 record AscendingOrdinalNode(
-        Node input, List<SortKey> order, @Nullable Integer sequenceId, int inputWidth) implements Node {
+        Node input, List<SortKey> order, @Nullable Integer sequenceId, OrdinalSelection selection) implements Node {
     private static final int ENTRY_BYTES = 200;
 
     /** The most rows that one change of the input renumbers before gaps are created, besides {@link #SHIFTS_PER_NEW_ROW}. */
@@ -57,7 +57,7 @@ record AscendingOrdinalNode(
     public Operator start(Execution execution) {
         return execution.isLive()
                 ? new AscendingOrdinalOperator(execution)
-                : new OrdinalNode(input, sequenceId, inputWidth).start(execution);
+                : new OrdinalNode(input, sequenceId, selection).start(execution);
     }
 
     @Override
@@ -90,7 +90,7 @@ record AscendingOrdinalNode(
     private final class AscendingOrdinalOperator implements Operator {
         private final Execution execution;
         private final Operator source;
-        private final PendingRowCounter pendingRows = new PendingRowCounter();
+        private final PendingRowCounter pendingRows = new PendingRowCounter(selection);
         private final ByteWriter keyWriter = new ByteWriter(32);
 
         /** In this order, the numbers ascend too. */
@@ -127,9 +127,9 @@ record AscendingOrdinalNode(
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             return execution.mapUpdates(
                     pendingRows.countBatches(
-                            OrdinalNode.splitMultiplicities(source.loadRows(keys, timestamp), inputWidth)),
+                            OrdinalNode.splitMultiplicities(source.loadRows(keys, timestamp), selection.inputWidth())),
                     (update, output) -> {
-                        if (tryForwardError(update, output)) {
+                        if (selection.tryForward(update, output)) {
                             return;
                         }
                         for (long remaining = update.diff(); remaining > 0; remaining--) {
@@ -173,21 +173,14 @@ record AscendingOrdinalNode(
                     () -> Cursors.concatenate(List.of(
                             execution.mapUpdates(
                                     OrdinalNode.splitMultiplicities(
-                                            UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth),
+                                            UpdateCursor.of(execution.consolidateUpdates(changes)),
+                                            selection.inputWidth()),
                                     this::applyChange),
                             Cursors.flatten(this::numberNextRow, () -> {}))));
         }
 
-        private boolean tryForwardError(Update update, List<Update> output) {
-            boolean isError = ErrorRows.isError(update.row(), inputWidth);
-            if (isError) {
-                output.add(new Update(ErrorRows.widen(update.row(), inputWidth + 1), update.diff()));
-            }
-            return isError;
-        }
-
         private void applyChange(Update update, List<Update> output) {
-            if (tryForwardError(update, output)) {
+            if (selection.tryForward(update, output)) {
                 return;
             }
             for (long remaining = update.diff(); remaining > 0; remaining--) {

@@ -243,10 +243,12 @@ final class NodeCompiler {
     private Node compileOrdinal(PhysicalPlan.Ordinal ordinal) {
         Node input = compile(ordinal.input());
         int inputWidth = ordinal.plan().input().types().size();
+        Integer sequenceId = ordinal.plan().sequenceId();
+        OrdinalSelection selection =
+                new OrdinalSelection(inputWidth, ordinal.plan().conditionColumn());
         return ordinal.order() == null
-                ? new OrdinalNode(input, ordinal.plan().sequenceId(), inputWidth)
-                : new AscendingOrdinalNode(
-                        input, ordinal.order(), ordinal.plan().sequenceId(), inputWidth);
+                ? new OrdinalNode(input, sequenceId, selection)
+                : new AscendingOrdinalNode(input, ordinal.order(), sequenceId, selection);
     }
 
     private Node compileTopK(PhysicalPlan.TopK topK) {

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends a unique number to each occurrence of a row, and retracts the same number with it. */
-record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) implements Node {
+record OrdinalNode(Node input, @Nullable Integer sequenceId, OrdinalSelection selection) implements Node {
     private static final int ENTRY_BYTES = 80;
 
     @Override
@@ -64,7 +64,7 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
     private final class OrdinalOperator implements Operator {
         private final Execution execution;
         private final Operator source;
-        private final PendingRowCounter pendingRows = new PendingRowCounter();
+        private final PendingRowCounter pendingRows = new PendingRowCounter(selection);
         private Map<Bytes, Occurrence> occurrences = new Object2ObjectOpenHashMap<>(0);
 
         /** The account of {@link #occurrences}, which {@link #spilled} replaces once they outgrow their memory. */
@@ -82,7 +82,8 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
         @Override
         public UpdateCursor loadRows(@Nullable List<Row> keys, long timestamp) {
             return execution.mapUpdates(
-                    pendingRows.countBatches(splitMultiplicities(source.loadRows(keys, timestamp), inputWidth)),
+                    pendingRows.countBatches(
+                            splitMultiplicities(source.loadRows(keys, timestamp), selection.inputWidth())),
                     this::numberRows);
         }
 
@@ -93,14 +94,13 @@ record OrdinalNode(Node input, @Nullable Integer sequenceId, int inputWidth) imp
                     changes,
                     () -> execution.mapUpdates(
                             pendingRows.countBatches(splitMultiplicities(
-                                    UpdateCursor.of(execution.consolidateUpdates(changes)), inputWidth)),
+                                    UpdateCursor.of(execution.consolidateUpdates(changes)), selection.inputWidth())),
                             this::numberRows));
         }
 
         private void numberRows(Update update, List<Update> output) {
             Row row = update.row();
-            if (ErrorRows.isError(row, inputWidth)) {
-                output.add(new Update(ErrorRows.widen(row, inputWidth + 1), update.diff()));
+            if (selection.tryForward(update, output)) {
                 return;
             }
             if (spilled != null && update.diff() < 0) {

@@ -7,7 +7,12 @@ import java.util.List;
 
 /** Counts the rows of an operator's current input batch that still need a sequence value, so that one request can get them all. */
 final class PendingRowCounter {
+    private final OrdinalSelection selection;
     private long pendingCount;
+
+    PendingRowCounter(OrdinalSelection selection) {
+        this.selection = selection;
+    }
 
     /** Returns the batches of {@code input}, each of which restarts the count. */
     UpdateCursor countBatches(UpdateCursor input) {
@@ -16,7 +21,8 @@ final class PendingRowCounter {
                     List<Update> batch = input.next();
                     pendingCount = 0;
                     if (batch != null) {
-                        batch.forEach(update -> pendingCount += Math.max(0, update.diff()));
+                        batch.forEach(update ->
+                                pendingCount += selection.isSelected(update.row()) ? Math.max(0, update.diff()) : 0);
                     }
                     return batch;
                 },

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.SequenceDefinition;
@@ -291,7 +292,26 @@ final class DeferredColumns {
 
     /** Returns {@code input} with the deferred columns that {@code expressions} read. */
     Relation attachColumns(Relation input, List<? extends Expression> expressions) {
-        return producersById.isEmpty() ? input : attachIds(input, ColumnSets.collectIds(expressions));
+        if (producersById.isEmpty()) {
+            return input;
+        }
+        BitSet ids = ColumnSets.collectIds(expressions);
+        if (context.getCatalog().hasReached(ClusterVersion.V0_6)) {
+            ids.stream().forEach(id -> restrictSequenceCall(id, expressions));
+        }
+        return attachIds(input, ids);
+    }
+
+    /** If the column {@code id} takes values of a sequence, makes it do so only for the rows in which {@code readers}, which are all that have it, read it. */
+    private void restrictSequenceCall(int id, List<? extends Expression> readers) {
+        if (producersById.get(id) instanceof Producer(Kind _, Relation.Ordinal ordinal, List<Column> _, boolean _)
+                && ordinal.sequenceId() != null) {
+            Expression condition = EvaluationConditions.deriveCondition(readers, ordinal.column());
+            if (!condition.equals(Expressions.TRUE)) {
+                addOperator(new Relation.Ordinal(Relation.UNIT, ordinal.sequenceId(), ordinal.column(), (Column)
+                        addComputed(context.getPlanning().checkExpression(condition))));
+            }
+        }
     }
 
     /** Returns the set-returning functions that are not attached yet. Each changes the row count, whether or not it is read. */

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
@@ -17,7 +18,6 @@ import dev.tidemark.sql.catalog.UserDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.function.ObjectIds;
-import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.Definition;
 import dev.tidemark.sql.syntax.QualifiedName;
@@ -92,6 +92,11 @@ final class CatalogEditor {
                         .withRetiredNames(original.retiredNames())
                         .equals(original);
         return new DdlStep.Result(isUnchanged ? null : buildCatalog(), writes, List.copyOf(notices), null);
+    }
+
+    /** Returns the catalog before the step. */
+    Catalog getOriginal() {
+        return original;
     }
 
     int allocateId() {
@@ -251,14 +256,26 @@ final class CatalogEditor {
 
     /** Returns a name such as {@code table_column_suffix}, numbered if necessary so that {@code isUsed} is false for it. */
     static String generateName(String tableName, List<String> columnNames, String suffix, Predicate<String> isUsed) {
-        String stem = String.join("_", Relations.concat(List.of(tableName), columnNames));
         for (int number = 0; ; number++) {
-            String ending = "_" + suffix + (number == 0 ? "" : number);
-            String name = Texts.truncateUtf8(stem, Limits.MAX_NAME_BYTES - ending.length()) + ending;
+            String name =
+                    joinNames(tableName, String.join("_", columnNames), "_" + suffix + (number == 0 ? "" : number));
             if (!isUsed.test(name)) {
                 return name;
             }
         }
+    }
+
+    /** As in PostgreSQL, the longer of the two names is shortened until the result fits. */
+    private static String joinNames(String tableName, String columnNames, String ending) {
+        String separator = columnNames.isEmpty() ? "" : "_";
+        int availableBytes = Limits.MAX_NAME_BYTES - separator.length() - ending.length();
+        int columnBytes = Math.min(
+                Utf8.encodedLength(columnNames),
+                Math.max(availableBytes / 2, availableBytes - Utf8.encodedLength(tableName)));
+        return Texts.truncateUtf8(tableName, availableBytes - columnBytes)
+                + separator
+                + Texts.truncateUtf8(columnNames, columnBytes)
+                + ending;
     }
 
     List<ViewDefinition> findDependents(int id) {

@@ -73,7 +73,7 @@ public final class DdlPlanner {
         };
     }
 
-    /** Adds what every change needs: resolved literals, and the storage of materialized views. */
+    /** Adds what every change needs: stable names of sequences, resolved literals, and the storage of materialized views. */
     private static DdlStep completeStep(DdlStep step) {
         return (catalog, context) -> {
             DdlStep.Result result = step.apply(catalog, context);
@@ -83,8 +83,8 @@ public final class DdlPlanner {
                             MaterializedViews.reconcileStorage(
                                     StoredLiterals.resolveLiterals(
                                             catalog,
-                                            CommentEditor.removeStaleComments(
-                                                    GrantEditor.removeStaleGrants(result.catalog())),
+                                            CommentEditor.removeStaleComments(GrantEditor.removeStaleGrants(
+                                                    SequenceEditor.keepNames(catalog, result.catalog()))),
                                             context),
                                     context),
                             result.writes(),

@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.binder.RelationNames;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.SequenceDefinition;
 import dev.tidemark.sql.catalog.SequenceDefinition.Counter;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +141,7 @@ record SequenceEditor(CatalogEditor catalog) {
     }
 
     /**
-     * Drops the sequences that have lost their owners, gives those of identity columns their types, and updates the defaults that call a sequence.
+     * Drops the sequences that have lost their owners, gives those of identity columns a changed type, and updates the defaults that call a sequence.
      *
      * @throws SqlException 2BP01 if a default has lost its sequence, unless {@code cascade}
      */
@@ -153,7 +155,7 @@ record SequenceEditor(CatalogEditor catalog) {
                         || column.hidden()
                         || (owner.isBuiltIn() && !Objects.equals(column.sequenceId(), sequence.id()))) {
                     catalog.getSequences().remove(sequence.id());
-                } else if (owner.isBuiltIn() && !column.type().equals(sequence.type())) {
+                } else if (owner.isBuiltIn() && hasNewType(owner, column)) {
                     putSequence(applyOptions(sequence, new SequenceOptions(Map.of(), column.type(), null, null, null)));
                 }
             }
@@ -169,6 +171,42 @@ record SequenceEditor(CatalogEditor catalog) {
                     updateDefault(getTable(table.id()), position, value, sequences.get(), cascade);
                 }
             }
+        }
+    }
+
+    private boolean hasNewType(Owner owner, ColumnDefinition column) {
+        return catalog.getOriginal().tables().get(owner.tableId()) instanceof TableDefinition earlier
+                && owner.position() < earlier.columns().size()
+                && !earlier.columns().get(owner.position()).type().equals(column.type());
+    }
+
+    /** The serial column at {@code position} is about to lose its default. As in PostgreSQL, it keeps owning its sequence. */
+    void detachSequence(TableDefinition table, int position) {
+        if (table.columns().get(position).sequenceId() instanceof Integer id) {
+            putSequence(Objects.requireNonNull(
+                            Sequences.listSequences(catalog.buildCatalog()).get(id))
+                    .withOwner(new Owner(table.id(), position, false)));
+        }
+    }
+
+    /** Returns {@code changed}, in which each sequence whose derived name is no longer that in {@code original} stores the latter. */
+    static Catalog keepNames(Catalog original, Catalog changed) {
+        Map<Integer, SequenceDefinition> earlier = Sequences.listSequences(original);
+        Catalog result = changed;
+        // A stored name can displace another derived one.
+        while (true) {
+            Map<Integer, SequenceDefinition> stored = new TreeMap<>(result.sequences());
+            Sequences.listSequences(result).forEach((id, sequence) -> {
+                if (earlier.get(id) instanceof SequenceDefinition old
+                        && !old.getName().equals(sequence.name())
+                        && !(stored.get(id) instanceof SequenceDefinition named && named.name() != null)) {
+                    stored.put(id, sequence.withName(old.name()));
+                }
+            });
+            if (stored.equals(result.sequences())) {
+                return result;
+            }
+            result = result.withSequences(stored);
         }
     }
 

@@ -359,6 +359,7 @@ final class TableEditor {
         if (table.columns().get(position).isGenerated()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + set.columnName() + "\" is a generated column");
         }
+        new SequenceEditor(catalog).detachSequence(table, position);
         ExpressionNode value = set.value();
         replaceColumn(
                 position,
@@ -556,7 +557,14 @@ final class TableEditor {
     }
 
     private String chooseIndexName(@Nullable String name, List<String> columnNames, String suffix) {
-        return catalog.chooseIndexName(name, table.name(), columnNames, suffix);
+        // The index of a constraint also needs a name that no other constraint of the table has.
+        return name == null && !suffix.equals("idx")
+                ? CatalogEditor.generateName(
+                        table.name(),
+                        columnNames,
+                        suffix,
+                        candidate -> catalog.findRelation(candidate) != null || hasConstraint(candidate))
+                : catalog.chooseIndexName(name, table.name(), columnNames, suffix);
     }
 
     private String checkConstraintName(String name) {

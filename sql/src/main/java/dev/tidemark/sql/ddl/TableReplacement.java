@@ -126,11 +126,14 @@ record TableReplacement(
             keyTables.add(PendingTables.createKeyTable(
                     changed.withStorage(id, changed.primaryKey(), ""), constraints.getLast()));
         }
-        List<ColumnDefinition> columns = changed.columns().stream()
-                .map(column -> column.hidden()
-                        ? ColumnDefinition.createHidden(column.name(), column.type())
-                        : ColumnDefinition.of(column.name(), column.type()))
-                .toList();
+        List<ColumnDefinition> columns = new ArrayList<>(Lists.transform(
+                changed.columns(),
+                column -> ColumnDefinition.of(column.name(), column.type()).withHidden(column.hidden())));
+        // Another statement may use this table only if it needs the same ids for its sequences.
+        int sequenceId = id + keyTables.size();
+        for (int position : rewrite.listNewIdentities(changed)) {
+            columns.set(position, columns.get(position).withSequence(++sequenceId, false, false, null));
+        }
         return Relations.concat(
                 List.of(TableDefinition.create(
                                 id,
@@ -147,12 +150,13 @@ record TableReplacement(
     private TableDefinition createFinalTable(int id) {
         List<ColumnDefinition> columns =
                 new ArrayList<>(Lists.transform(changed.columns(), ColumnDefinition::withoutHistory));
-        int sequenceId = id + changed.uniqueConstraints().size();
         for (int position : rewrite.listNewIdentities(changed)) {
             ColumnDefinition column = columns.get(position);
+            int sequenceId = Objects.requireNonNull(
+                    original.getTable(id).columns().get(position).sequenceId());
             columns.set(
                     position,
-                    column.withSequence(++sequenceId, column.generatedAlways(), column.serial(), column.numbering()));
+                    column.withSequence(sequenceId, column.generatedAlways(), column.serial(), column.numbering()));
             if (editor.getSequences().remove(column.sequenceId()) instanceof SequenceDefinition sequence) {
                 editor.getSequences().put(sequenceId, sequence.withId(sequenceId));
             }

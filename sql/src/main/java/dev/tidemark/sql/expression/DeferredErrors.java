@@ -30,6 +30,10 @@ public final class DeferredErrors {
         return new Expression.Call(DEFER_FUNCTION, List.of(operand), SqlType.RECORD);
     }
 
+    public static boolean isDeferral(Expression node) {
+        return node instanceof Expression.Call call && call.function().equals(DEFER_FUNCTION);
+    }
+
     /** Returns the value in {@code result}, a record of {@link #deferErrors}, or throws its error. */
     public static @Nullable Object getValue(Row result) {
         if (result.get(1) instanceof Bytes error) {

@@ -96,7 +96,10 @@ public final class PlanImporter {
                         new Relation.Ordinal(
                                 new RowOrders(context).sortForNumbering(input.relation()),
                                 ordinal.sequenceId(),
-                                column),
+                                column,
+                                ordinal.conditionColumn() == null
+                                        ? null
+                                        : input.columns().get(ordinal.conditionColumn())),
                         Relations.concat(input.columns(), List.of(column)));
             }
         };

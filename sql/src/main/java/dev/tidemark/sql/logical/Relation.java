@@ -57,5 +57,14 @@ public sealed interface Relation {
     /** UNION ALL. {@code inputColumns} holds, for each input, the sources of {@code columns}. */
     record Union(List<Relation> inputs, List<List<Column>> inputColumns, List<Column> columns) implements Relation {}
 
-    record Ordinal(Relation input, @Nullable Integer sequenceId, Column column) implements Relation {}
+    /** {@code column} is NULL in the rows in which {@code condition}, if present, is not true. */
+    record Ordinal(
+            Relation input,
+            @Nullable Integer sequenceId,
+            Column column,
+            @Nullable Column condition) implements Relation {
+        public Ordinal(Relation input, @Nullable Integer sequenceId, Column column) {
+            this(input, sequenceId, column, null);
+        }
+    }
 }

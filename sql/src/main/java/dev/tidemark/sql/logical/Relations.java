@@ -228,7 +228,10 @@ public final class Relations {
                         mapColumns(union.columns(), mapper));
             case Relation.Ordinal ordinal ->
                 new Relation.Ordinal(
-                        inputs.apply(ordinal.input()), ordinal.sequenceId(), (Column) mapper.apply(ordinal.column()));
+                        inputs.apply(ordinal.input()),
+                        ordinal.sequenceId(),
+                        (Column) mapper.apply(ordinal.column()),
+                        (Column) mapOptional(ordinal.condition(), mapper));
         };
     }
 

@@ -99,15 +99,7 @@ final class PlanEmitter {
                         .toList();
                 yield Emitted.of(new Plan.Union(inputs), selectElements(union.columns(), positions));
             }
-            case Relation.Ordinal ordinal -> {
-                Emitted input = emitOrdinalInput(ordinal, neededIds);
-                yield neededIds.get(ordinal.column().index())
-                        ? input.appendColumns(
-                                new Plan.Ordinal(input.plan(), ordinal.sequenceId()),
-                                input.plan().types().size(),
-                                List.of(ordinal.column()))
-                        : input;
-            }
+            case Relation.Ordinal ordinal -> emitOrdinal(ordinal, neededIds);
         };
     }
 
@@ -299,11 +291,25 @@ final class PlanEmitter {
                 columns);
     }
 
+    private Emitted emitOrdinal(Relation.Ordinal ordinal, BitSet neededIds) {
+        if (!neededIds.get(ordinal.column().index())) {
+            return emitOrdinalInput(ordinal, neededIds);
+        }
+        Column condition = ordinal.condition();
+        Emitted input =
+                emitOrdinalInput(ordinal, condition == null ? neededIds : addIds(neededIds, List.of(condition)));
+        Integer conditionColumn = condition == null ? null : ((Column) resolveColumns(input, condition)).index();
+        return input.appendColumns(
+                new Plan.Ordinal(input.plan(), ordinal.sequenceId(), conditionColumn),
+                input.plan().types().size(),
+                List.of(ordinal.column()));
+    }
+
     /** Drops unused columns of stored rows, so that a concurrent change to one does not give its row another sequence value. */
     private Emitted emitOrdinalInput(Relation.Ordinal ordinal, BitSet neededIds) {
         if (ordinal.sequenceId() == null
                 || (ordinal.input() instanceof Relation.TopK topK && RowOrders.isSort(topK))
-                || !Relations.containsNode(ordinal, Relation.Scan.class::isInstance)) {
+                || (ordinal.condition() == null && !Relations.containsNode(ordinal, Relation.Scan.class::isInstance))) {
             return emitRelation(ordinal.input(), neededIds);
         }
         List<Column> columns = findNeededOutputs(ordinal.input(), neededIds);

@@ -131,9 +131,18 @@ public sealed interface Plan {
     /**
      * Appends a bigint that is unique for each occurrence of a row and is retracted with it. It is the next value of the
      * sequence {@code sequenceId}, or else arbitrary; over a constant input it counts from 1. Row ids and identities use it.
+     *
+     * @param conditionColumn if present, a row in which this column is not true gets NULL, and takes no value
      */
     @Tag(0x75D2C64D)
-    record Ordinal(Plan input, @Nullable Integer sequenceId) implements Plan {
+    record Ordinal(
+            Plan input,
+            @Nullable Integer sequenceId,
+            @Since(ClusterVersion.V0_6) @Nullable Integer conditionColumn) implements Plan {
+        public Ordinal(Plan input, @Nullable Integer sequenceId) {
+            this(input, sequenceId, null);
+        }
+
         @Override
         public List<SqlType> types() {
             return Stream.concat(input.types().stream(), Stream.of(SqlType.INT8))

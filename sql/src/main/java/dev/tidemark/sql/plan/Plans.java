@@ -200,7 +200,8 @@ public final class Plans {
                         mapOptional(topK.offset(), expressions));
             case Plan.Union union ->
                 new Plan.Union(union.inputs().stream().map(inputs).toList());
-            case Plan.Ordinal ordinal -> new Plan.Ordinal(inputs.apply(ordinal.input()), ordinal.sequenceId());
+            case Plan.Ordinal ordinal ->
+                new Plan.Ordinal(inputs.apply(ordinal.input()), ordinal.sequenceId(), ordinal.conditionColumn());
         };
     }
 

@@ -7,6 +7,8 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.SequenceDefinition;
+import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.UserDefinition;
@@ -36,6 +38,25 @@ class DdlPlannerTest {
         assertThat(steps.getLast().writes().getFirst().tableId()).isEqualTo(keyTableId);
         assertThat(fixture.applyDdl("DROP INDEX holds_reason_idx").getCatalog().tables())
                 .doesNotContainKey(keyTableId);
+    }
+
+    @Test
+    void addedIdentityTakesNoIdThatAnInterruptedRewriteHasNotReserved() {
+        DdlPlan interrupted = ((Action.Ddl)
+                        fixture.planStatement("ALTER TABLE holds ADD number bigint DEFAULT random(1, 9)")
+                                .action())
+                .plan();
+        fixture.setCatalog(interrupted
+                .steps()
+                .getFirst()
+                .apply(fixture.getCatalog(), StatementContext.EMPTY)
+                .catalog());
+
+        fixture.applyDdl("CREATE SEQUENCE bills; ALTER TABLE holds ADD number bigint GENERATED ALWAYS AS IDENTITY");
+
+        assertThat(Sequences.listSequences(fixture.getCatalog()).values())
+                .extracting(SequenceDefinition::name)
+                .contains("bills", "holds_number_seq");
     }
 
     @Test

@@ -43,6 +43,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "privileges.sql, false",
         "sequences.sql, false",
         "sequences.sql, true",
+        "unused-sequence-values.sql, false",
+        "unused-sequence-values.sql, true",
         "enums.sql, false",
         "enums.sql, true",
         "domains.sql, false",
