@@ -11,7 +11,6 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Parameter;
-import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Functions;
 import dev.tidemark.sql.function.TypeCategory;
@@ -68,7 +67,7 @@ public final class BindContext {
         this.lockedQueries = new LockedQueries(parameterTypes.size());
         this.parameterTypes = new ArrayList<>(parameterTypes);
         Collections.replaceAll(this.parameterTypes, ParsedStatement.STRING_LITERAL_TYPE, SqlType.UNKNOWN);
-        this.volatileCalls = new VolatileCalls(Intrinsics.selectStatementStart(catalog));
+        this.volatileCalls = new VolatileCalls(catalog.selectStatementStart());
         this.schemaTracker = new SchemaTracker(catalog);
         this.functions = new Functions(schemaTracker, this::assignParameterType);
     }

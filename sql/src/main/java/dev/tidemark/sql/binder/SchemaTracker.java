@@ -9,7 +9,6 @@ import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TypeDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.function.RelationResolver;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ public final class SchemaTracker implements RelationResolver {
 
     @Override
     public Expression getStatementStart() {
-        return Intrinsics.selectStatementStart(catalog);
+        return catalog.selectStatementStart();
     }
 
     /** Returns the definition that the statement names by {@code reference}. */

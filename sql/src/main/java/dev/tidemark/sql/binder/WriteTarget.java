@@ -114,8 +114,7 @@ final class WriteTarget {
                     column);
         }
         if (column.hidden() && table.primaryKey().contains(position)) {
-            return Intrinsics.createRowId(
-                    Intrinsics.selectStatementStart(context.getCatalog()), deferred.addOrdinal(null));
+            return Intrinsics.createRowId(context.getCatalog().selectStatementStart(), deferred.addOrdinal(null));
         }
         ColumnDefaults.checkUsable(table, column);
         // A generated column gets its value from addGeneratedValues.

@@ -8,6 +8,8 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.core.codec.Interned;
 import dev.tidemark.core.codec.Since;
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +170,11 @@ public record Catalog(
     /** Returns whether every node supports what {@code required} has introduced, and always will. */
     public boolean hasReached(ClusterVersion required) {
         return clusterVersion >= required.getNumber();
+    }
+
+    /** Returns the start of the statement. Below {@link ClusterVersion#V0_6}, that is also the value of {@link Intrinsics#NOW}. */
+    public Expression selectStatementStart() {
+        return hasReached(ClusterVersion.V0_6) ? Intrinsics.STATEMENT_START : Intrinsics.NOW;
     }
 
     /** Returns whether the data of earlier releases has been converted far enough for this one to serve clients. */

@@ -2,10 +2,8 @@ package dev.tidemark.sql.expression;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
-import dev.tidemark.sql.catalog.Catalog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +33,7 @@ public final class Intrinsics {
 
     /** The value of {@code now()}, which is the start of the transaction. */
     public static final Expression NOW = new Expression.Call(START_TIME, List.of(), SqlType.TIMESTAMPTZ);
-    /** The value of {@code statement_timestamp()}. Plans get it from {@link #selectStatementStart}. */
+    /** The value of {@code statement_timestamp()}. Plans get it from {@code Catalog.selectStatementStart}. */
     public static final Expression STATEMENT_START =
             new Expression.Call(STATEMENT_TIME, List.of(), SqlType.TIMESTAMPTZ);
     /** The name of the session's time zone. */
@@ -53,11 +51,6 @@ public final class Intrinsics {
     /** Returns the value of the setting whose name is the value of {@code name}, which must read no column. */
     public static Expression createSetting(Expression name) {
         return new Expression.Call(SETTING, List.of(name), SqlType.TEXT);
-    }
-
-    /** Returns the start of the statement. Below {@link ClusterVersion#V0_6}, that is also the value of {@link #NOW}. */
-    public static Expression selectStatementStart(Catalog catalog) {
-        return catalog.hasReached(ClusterVersion.V0_6) ? STATEMENT_START : NOW;
     }
 
     /** Returns the hidden key of the row with the bigint {@code ordinal}. Keys with a later {@code statementStart} sort later. */

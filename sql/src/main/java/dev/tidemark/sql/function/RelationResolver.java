@@ -2,7 +2,6 @@ package dev.tidemark.sql.function;
 
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.sql.expression.Intrinsics;
 
 /** Supplies the catalog to casts to {@code regclass}, and learns how their results depend on it. */
 @FunctionalInterface
@@ -17,7 +16,7 @@ public interface RelationResolver {
 
     /** Returns the expression for {@code statement_timestamp()}, which depends only on the cluster version. */
     default Expression getStatementStart() {
-        return Intrinsics.selectStatementStart(getTypeCatalog());
+        return getTypeCatalog().selectStatementStart();
     }
 
     /** Reports the OID to which a literal has resolved. */
