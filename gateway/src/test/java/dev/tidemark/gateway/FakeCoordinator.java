@@ -146,6 +146,9 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
+    public void checkNotLost(long timestamp) {}
+
+    @Override
     public Transaction beginTransaction(TransactionOptions options) {
         return new FakeTransaction(options);
     }

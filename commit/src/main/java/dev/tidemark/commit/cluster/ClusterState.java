@@ -3,6 +3,7 @@ package dev.tidemark.commit.cluster;
 import com.google.common.base.Verify;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.SessionIds;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param advisoryLocks by session id, the last record of each session that holds any
  * @param feed null while there is no slot
  * @param discardedCounters stands for the entries that were removed from {@code sequences}; null while there are none
+ * @param lostRange what overrides have discarded after {@code since}, if anything
  */
 public record ClusterState(
         long lastTimestamp,
@@ -63,7 +65,8 @@ public record ClusterState(
         long acceptedGapTimestamp,
         @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks,
         @Since(ClusterVersion.V0_5) @Nullable FeedState feed,
-        @Since(ClusterVersion.V0_6) @Nullable DiscardedCounters discardedCounters) {
+        @Since(ClusterVersion.V0_6) @Nullable DiscardedCounters discardedCounters,
+        @Since(ClusterVersion.V0_6) @Nullable LostRange lostRange) {
     public ClusterState {
         advisoryLocks = Objects.requireNonNullElse(advisoryLocks, Map.of());
     }
@@ -86,6 +89,7 @@ public record ClusterState(
             0,
             0,
             Map.of(),
+            null,
             null,
             null);
 
@@ -215,6 +219,7 @@ public record ClusterState(
         private long acceptedGapTimestamp = acceptedGapTimestamp();
         private Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks = advisoryLocks();
         private FeedState feed = getFeed();
+        private @Nullable LostRange lostRange = lostRange();
         private DiscardedCounters discardedCounters = getDiscardedCounters();
 
         Builder(long timestamp) {
@@ -240,6 +245,7 @@ public record ClusterState(
                     purgeTimestamp = Math.max(purgeTimestamp, retention.purgeTimestamp());
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
+                    lostRange = retention.lostRange() instanceof LostRange lost ? lost.extendTo(lostRange) : lostRange;
                 }
                 case ControlRecord.BackupRestored(long restoredTimestamp, long gapTimestamp) -> {
                     outcomeGapTimestamp = Math.max(outcomeGapTimestamp, gapTimestamp);
@@ -313,7 +319,8 @@ public record ClusterState(
                     acceptedGapTimestamp,
                     advisoryLocks,
                     feed.slots().isEmpty() ? null : feed,
-                    discardedCounters.equals(DiscardedCounters.NONE) ? null : discardedCounters);
+                    discardedCounters.equals(DiscardedCounters.NONE) ? null : discardedCounters,
+                    lostRange != null && lostRange.beforeTimestamp() > since ? lostRange : null);
         }
     }
 

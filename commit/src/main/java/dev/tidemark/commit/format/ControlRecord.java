@@ -37,10 +37,20 @@ public sealed interface ControlRecord {
      * @param purgeTimestamp see {@code OutcomeHorizon}
      * @param expiryTimestamp see {@code OutcomeHorizon}
      * @param servedMillis see {@code ClusterState}
+     * @param lostRange present in the first entry after an override
      */
     @Tag(0x73C5AFBC)
-    record RetentionAdvanced(long since, long purgeTimestamp, long expiryTimestamp, long servedMillis)
+    record RetentionAdvanced(
+            long since,
+            long purgeTimestamp,
+            long expiryTimestamp,
+            long servedMillis,
+            @Since(ClusterVersion.V0_6) @Nullable LostRange lostRange)
             implements ControlRecord {
+        public RetentionAdvanced(long since, long purgeTimestamp, long expiryTimestamp, long servedMillis) {
+            this(since, purgeTimestamp, expiryTimestamp, servedMillis, null);
+        }
+
         public static RetentionAdvanced ofHistory(long since) {
             return new RetentionAdvanced(since, 0, 0, 0);
         }

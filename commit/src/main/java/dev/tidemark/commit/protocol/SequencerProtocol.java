@@ -1,8 +1,11 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.log.LeaderRead;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.Empty;
@@ -44,7 +47,17 @@ public final class SequencerProtocol {
             @Nullable Catalog catalog,
             @Nullable Topology topology,
             OutcomeHorizon outcomeHorizon,
-            @Nullable RecentWrites writes) {}
+            @Nullable RecentWrites writes,
+            @Since(ClusterVersion.V0_6) @Nullable LostRange lostRange) {
+        public StateResponse(
+                long timestamp,
+                @Nullable Catalog catalog,
+                @Nullable Topology topology,
+                OutcomeHorizon outcomeHorizon,
+                @Nullable RecentWrites writes) {
+            this(timestamp, catalog, topology, outcomeHorizon, writes, null);
+        }
+    }
 
     /** The most contended keys, in descending order of conflicts. */
     public record ContendedKeys(List<ContendedKey> keys) {}

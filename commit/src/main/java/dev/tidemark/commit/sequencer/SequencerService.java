@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.RecentWrites;
@@ -12,6 +13,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -236,7 +238,8 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 current.catalog().version() == request.catalogVersion() ? null : current.catalog(),
                 current.topology().version() == request.topologyVersion() ? null : current.topology(),
                 current.getOutcomeHorizon(),
-                writes);
+                writes,
+                current.lostRange());
     }
 
     private void run() {
@@ -280,10 +283,14 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         ClusterState start = getState();
         if (start.lastTimestamp() == overriddenTimestamp) {
             // Workers roll back only after this first entry, so no request finds their outcomes missing before it.
-            long expiryTimestamp = start.getOutcomeHorizon()
-                    .computeExpiryAfterOverride(Math.max(start.lastTimestamp(), SequencerClock.SYSTEM.getWallMicros()));
+            long nowMicros = Math.max(start.lastTimestamp(), SequencerClock.SYSTEM.getWallMicros());
+            long expiryTimestamp = start.getOutcomeHorizon().computeExpiryAfterOverride(nowMicros);
+            LostRange lostRange = start.catalog().hasReached(ClusterVersion.V0_6)
+                    ? new LostRange(start.lastTimestamp(), nowMicros)
+                    : null;
             sequencer.submitRequest(
-                    new SequencerRequest.Propose(new ControlRecord.RetentionAdvanced(0, 0, expiryTimestamp, 0)),
+                    new SequencerRequest.Propose(
+                            new ControlRecord.RetentionAdvanced(0, 0, expiryTimestamp, 0, lostRange)),
                     new CompletableFuture<>());
         }
         long topologyVersion = -1;

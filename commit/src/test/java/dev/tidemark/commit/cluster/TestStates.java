@@ -33,6 +33,7 @@ public final class TestStates {
                 0,
                 state.advisoryLocks(),
                 state.feed(),
+                null,
                 null);
     }
 }

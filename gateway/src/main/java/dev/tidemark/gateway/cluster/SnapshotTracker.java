@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.cluster;
 
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.protocol.RecentWrites;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest {@link ClusterSnapshot} that this gateway knows of. Commit responses advance it, and a refresh asks the log
@@ -53,6 +55,8 @@ public final class SnapshotTracker implements AutoCloseable {
     /** {@link #LEASE_NANOS} after the start of a call whose response is in {@link #view}. A race can only shorten it. */
     private volatile long leaseEndNanos;
 
+    private volatile @Nullable LostRange lostRange;
+
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
         this.platform = platform;
@@ -83,6 +87,13 @@ public final class SnapshotTracker implements AutoCloseable {
     /** Returns a view that includes every commit after which a call of {@link #awaitLeaseExpiry} has returned, on any gateway. */
     public ClusterSnapshot getLeasedSnapshot(Cancellation cancellation) {
         return platform.getNanos() - leaseEndNanos < 0 ? getSnapshot() : refreshSnapshot(cancellation);
+    }
+
+    /** Throws 72000 if an override that a refresh has reported has discarded what a client may have seen at {@code timestamp}. */
+    public void checkNotLost(long timestamp) {
+        if (lostRange instanceof LostRange lost) {
+            lost.checkExcludes(timestamp);
+        }
     }
 
     /** Waits until each gateway knows what has committed so far, or must ask the leader. The clocks' rates may differ by a tenth. */
@@ -147,6 +158,9 @@ public final class SnapshotTracker implements AutoCloseable {
     }
 
     private ClusterSnapshot installSnapshot(ClusterSnapshot known, SequencerProtocol.StateResponse response) {
+        if (response.lostRange() instanceof LostRange lost) {
+            lostRange = lost;
+        }
         ClusterSnapshot received = new ClusterSnapshot(
                 response.timestamp(),
                 Objects.requireNonNullElse(response.catalog(), known.catalog()),

@@ -146,6 +146,11 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     }
 
     @Override
+    public void checkNotLost(long timestamp) {
+        cluster.snapshots().checkNotLost(timestamp);
+    }
+
+    @Override
     public Transaction beginTransaction(TransactionOptions options) {
         return new ClusterTransaction(new TransactionState(services, options));
     }

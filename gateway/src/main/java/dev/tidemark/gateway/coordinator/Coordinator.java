@@ -50,6 +50,9 @@ public interface Coordinator {
     /** Returns a timestamp that includes every transaction committed before the call. */
     long readLatestTimestamp(Cancellation cancellation);
 
+    /** Throws 72000 if an override has discarded the history at {@code timestamp}. It must follow {@link #readLatestTimestamp}. */
+    void checkNotLost(long timestamp);
+
     Transaction beginTransaction(TransactionOptions options);
 
     /** Begins one query, or one commit of statements that have not been answered, for less than a transaction costs. */

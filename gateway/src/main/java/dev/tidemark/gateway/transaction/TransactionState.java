@@ -110,6 +110,7 @@ public final class TransactionState implements AutoCloseable {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "AS OF timestamp " + timestamp + " is later than the last commit timestamp " + latest.timestamp());
         }
+        getCluster().snapshots().checkNotLost(timestamp);
         snapshot = getCluster().holdHistory(timestamp);
         snapshotCatalog = latest.catalog();
         return latest.withTimestamp(timestamp);

@@ -182,6 +182,7 @@ public final class Subscription implements UpdateCursor {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "AS OF timestamp " + start + " is later than the last commit timestamp " + latest);
         }
+        coordinator.checkNotLost(start);
         if (request.endTimestamp() != null && request.endTimestamp() < start) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,

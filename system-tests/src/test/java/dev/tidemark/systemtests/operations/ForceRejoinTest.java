@@ -1,6 +1,7 @@
 package dev.tidemark.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
@@ -63,6 +64,19 @@ class ForceRejoinTest {
 
             forceRejoin(cluster);
 
+            queryLong(cluster, 1, "SELECT count(*) FROM accounts");
+            for (String read :
+                    List.of("SUBSCRIBE accounts WITH (snapshot false) AS OF %d UP TO %<d", "TABLE accounts AS OF %d")) {
+                assertThatThrownBy(() -> {
+                            try (Connection connection = cluster.connect(1)) {
+                                Queries.listRows(connection, read.formatted(lostTimestamp));
+                            }
+                        })
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("72000"))
+                        .hasMessageContaining("force-rejoin");
+            }
             // The lost entries may have expired the outcome of an id with this time.
             long idMillis = (expiryTimestamp + OutcomeHorizon.MAX_ID_LEAD_MICROS) / 1_000 - 1;
             assertThat(queryLong(
