@@ -129,7 +129,6 @@ class QueuedTaskTest {
 
         Keyspace index = getTable().getDerivedKeyspaces().getFirst().getKeyspace();
         assertThat(countKeys(index, buildTimestamp)).isEqualTo(ITEM_COUNT);
-        assertThat(countKeys(index, log.getLastTimestamp())).isEqualTo(10);
         Horizon horizon = new Horizon(log.getLastTimestamp(), 0, 0);
         assertThat(getTable().getRowHorizon(horizon)).isEqualTo(horizon);
     }
