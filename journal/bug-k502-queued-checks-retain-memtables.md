@@ -18,6 +18,7 @@ counts all of its rows, so all reads of the worker would stall for a diagnostic.
 
 **Cost.** Checks that lag by more than the history retention, or by more than 1,024, are skipped. They were a sample before.
 
-**Result.** The tester's load ran for its full 180 s, and inserted 5.2 million rows on four busy cores.
+**Result.** The tester's load ran for its full 180 s in three of three runs, and inserted 3.9 to 5.2 million rows on four shared cores. In one of them a node's live heap
+stayed between 176 and 190 MB while 4,200 checks were queued.
 
 **Test.** `QueuedTaskTest`.

@@ -20,5 +20,7 @@ whole catalog, so the gateway's cache is emptied at each change of the catalog. 
 **Rejected.** Sharing links is not enough, because plans outlive their catalog. Charging definitions to sessions too would refuse prepared statements and queries for memory that they share.
 
 **Cost.** A cached point statement weighs about 10 KB, so fewer plans fit. A fold that creates more than about three checks for each of thousands of statements is a mismatch, and its gateway catches up.
+That repeats every check, and may outlast a reservation: 7,000 INSERTs with 30 non-null keys each and an increment of a hot counter committed after 16 s in one run, and got 40001 after 180 s in one on overloaded cores.
+With five keys they took 0.9 s.
 
 **Test.** `ReferenceMemoryTest` and `PlanCacheMemoryTest`.
