@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +175,22 @@ class SlotControllerTest {
         cluster.runFor(SimulatedController.HISTORY_RETENTION.multipliedBy(2));
 
         assertThat(getSlot("stalled").invalidation()).isEqualTo(Slot.Invalidation.SCHEMA_LIMIT);
+    }
+
+    @Test
+    void recreatedSlotIsNotChargedForTheHistoryOfItsPredecessor() throws Exception {
+        createSlot("loader");
+        heldBytesBySlot.put("loader", DISK_BYTES / 2);
+        for (int tick = 0; tick < 1_000 && getSlot("loader").isValid(); tick++) {
+            cluster.runFor(Duration.ofMillis(ClusterController.TICK_MILLIS));
+        }
+        heldBytesBySlot.clear();
+
+        useSlot("loader", FIRST_OWNER, new SlotChange.Drop(), true);
+        createSlot("loader");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        expectFailure("K577", () -> assertThat(getSlot("loader").invalidation()).isNull());
     }
 
     private Slot getSlot(String name) {

@@ -1,6 +1,6 @@
 package dev.tidemark.systemtests.issues;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
 package dev.tidemark.systemtests.issues;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
+import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,6 +1,6 @@
 package dev.tidemark.systemtests.load;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.allowFailure;
+import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

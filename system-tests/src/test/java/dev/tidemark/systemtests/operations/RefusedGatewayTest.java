@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.ExpectedFailure;
 import dev.tidemark.server.local.SettingOverride;
-import dev.tidemark.systemtests.fixture.ExpectedFailure;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.UnusedPorts;

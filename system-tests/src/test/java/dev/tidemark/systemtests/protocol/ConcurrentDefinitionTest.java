@@ -1,6 +1,6 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.systemtests.fixture.ExpectedFailure.expectFailure;
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

@@ -1,0 +1,158 @@
+package dev.tidemark.systemtests.issues;
+
+import static dev.tidemark.core.ExpectedFailure.allowFailure;
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.listRows;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import dev.tidemark.systemtests.fixture.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which the work or the memory of a statement is out of proportion to its result. */
+class KnownScaleIssuesTest extends KnownIssueFixture {
+    private static final int ROW_COUNT = 100_000;
+    private static final String READ_COUNTER = "tidemark_worker_reads_total";
+
+    KnownScaleIssuesTest() {
+        super("partitions=1");
+    }
+
+    @BeforeAll
+    void createReadings() throws SQLException {
+        try (Connection loader = openSession()) {
+            executeAll(
+                    loader,
+                    "CREATE TABLE readings (id int PRIMARY KEY, sensor_id int)",
+                    "INSERT INTO readings SELECT n, n % 500 FROM generate_series(1, " + ROW_COUNT + ") n");
+        }
+    }
+
+    /** A gateway runs 1,024 such writes at once. {@code pg_sleep} stands for a catch-up that does not end. */
+    @Test
+    void writeRunsBesideEndlessWritesWhoseClientsHaveDisconnected() throws Exception {
+        try (TestCluster busyCluster = TestCluster.start(1, "partitions=1");
+                Connection writer = busyCluster.connect()) {
+            executeAll(
+                    writer,
+                    "CREATE TABLE delays AS SELECT 600 AS seconds",
+                    "CREATE TABLE results (result text)",
+                    "CREATE TABLE counters AS SELECT 0 AS total");
+            for (int index = 0; index < 1_100; index++) {
+                WireClient.connect(busyCluster.getSqlPort(1))
+                        .addMessage('Q', "INSERT INTO results SELECT pg_sleep(seconds)::text FROM delays")
+                        .send()
+                        .close();
+            }
+            executeAll(writer, "SET statement_timeout = '4s'");
+
+            allowFailure("K552", () -> assertSuccess(writer, "UPDATE counters SET total = total + 1"));
+        }
+    }
+
+    /** The large INSERT makes the commit a staged one, which the gateway catches up. */
+    @Test
+    void catchUpOnOneRowReadsNoChangesForEachStatement() throws Exception {
+        int deleteCount = 400;
+        executeAll(
+                client,
+                "CREATE TABLE sites (id int PRIMARY KEY, visit_count int)",
+                "INSERT INTO sites SELECT generate_series(1, " + deleteCount + "), 0",
+                "CREATE TABLE masts (site_id int PRIMARY KEY REFERENCES sites ON DELETE CASCADE)",
+                "CREATE TABLE old_readings (id int PRIMARY KEY)",
+                "BEGIN",
+                "INSERT INTO old_readings SELECT generate_series(1, 20000)");
+        for (int id = 1; id <= deleteCount; id++) {
+            executeAll(client, "DELETE FROM sites WHERE id = " + id);
+        }
+        executeAll(otherClient, "UPDATE sites SET visit_count = 1 WHERE id = 1");
+        double initialReadCount = sumCounter(cluster, READ_COUNTER);
+
+        executeAll(client, "COMMIT");
+
+        double readCount = sumCounter(cluster, READ_COUNTER) - initialReadCount;
+        expectFailure(
+                "K553", () -> assertThat(readCount).as("requests to the worker").isLessThan(deleteCount / 2.0));
+    }
+
+    @Test
+    void workersReduceTheGroupedMaximumOfAWrite() throws Exception {
+        executeAll(client, "CREATE TABLE peaks (sensor_id int, peak bigint)");
+
+        String plan = listRows(
+                        client, "EXPLAIN ANALYZE INSERT INTO peaks SELECT sensor_id, max(id) FROM readings GROUP BY 1")
+                .toString();
+
+        Matcher scan = Pattern.compile("(?i)scan on readings .*?rows=(\\d+)").matcher(plan);
+        assertThat(scan.find()).as(plan).isTrue();
+        expectFailure(
+                "K554",
+                () -> assertThat(Long.parseLong(scan.group(1)))
+                        .as("rows that the workers returned")
+                        .isLessThan(ROW_COUNT / 4));
+    }
+
+    @Test
+    void validationOfAForeignKeyIgnoresUpdatesOfOtherColumns() throws Exception {
+        int parentCount = 20_000;
+        executeAll(
+                client,
+                "CREATE TABLE probes (id int PRIMARY KEY, charge int)",
+                "CREATE TABLE mounts (probe_id int)",
+                "INSERT INTO probes SELECT n, 0 FROM generate_series(1, " + parentCount + ") n",
+                "INSERT INTO mounts SELECT id FROM probes",
+                "ALTER TABLE mounts ADD CONSTRAINT mounted FOREIGN KEY (probe_id) REFERENCES probes NOT VALID",
+                "BEGIN",
+                "ALTER TABLE mounts VALIDATE CONSTRAINT mounted");
+        executeAll(otherClient, "UPDATE probes SET charge = 1", "SELECT pg_stat_statements_reset()");
+
+        executeAll(client, "COMMIT");
+
+        long updateCount = readLong(client, "SELECT sum(updates_caught_up) FROM pg_stat_statements");
+        allowFailure(
+                "K555",
+                () -> assertThat(updateCount)
+                        .as("updates that COMMIT caught up on")
+                        .isLessThan(parentCount / 2));
+    }
+
+    @Test
+    void commitCatchesUpAcrossARangeDeletion() throws Exception {
+        executeAll(
+                otherClient,
+                "CREATE TABLE leases (id uuid PRIMARY KEY, age int, kind int)",
+                "CREATE INDEX ON leases (age)",
+                "INSERT INTO leases SELECT md5(n::text)::uuid, n, n % 13 FROM generate_series(1, 250000) n");
+        executeAll(client, "BEGIN", "UPDATE leases SET kind = -1 WHERE kind = 7 AND age % 1000 = 7");
+        executeAll(otherClient, "DELETE FROM leases WHERE age < 180000 AND kind IN (4, 5)");
+        executeAll(client, "SET statement_timeout = '5s'");
+
+        allowFailure("K556", () -> assertSuccess(client, "COMMIT"));
+    }
+
+    @Test
+    void arrayOfASubqueryIsNotSearchedForEachRow() throws Exception {
+        executeAll(client, "SET statement_timeout = '4s'");
+
+        allowFailure(
+                "K557",
+                () -> assertSuccess(
+                        client, "SELECT sum(sensor_id) FROM readings WHERE id = ANY (ARRAY(SELECT id FROM readings))"));
+    }
+
+    /** Each partition has 1.3 MB. */
+    @Test
+    void smallWindowPartitionsSpill() throws Exception {
+        expectFailure("K559", () -> assertSuccess(client, """
+                SELECT count(next_text) FROM (
+                  SELECT lead(repeat(md5(id::text), 200)) OVER (PARTITION BY sensor_id ORDER BY id) AS next_text FROM readings) texts"""));
+    }
+}

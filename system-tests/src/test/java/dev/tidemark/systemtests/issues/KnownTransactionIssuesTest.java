@@ -1,0 +1,163 @@
+package dev.tidemark.systemtests.issues;
+
+import static dev.tidemark.core.ExpectedFailure.allowFailure;
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.gateway.WireClient;
+import dev.tidemark.server.support.Polling;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a transaction gets a false error or waits without a bound. */
+class KnownTransactionIssuesTest extends KnownIssueFixture {
+    KnownTransactionIssuesTest() {
+        super("partitions=2", "history-retention-seconds=5");
+    }
+
+    @Test
+    void claimOfAJobCommitsAfterAJobWithALowerIdHasArrived() throws Exception {
+        executeAll(
+                otherClient,
+                "CREATE TABLE tasks (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text)",
+                "BEGIN",
+                "INSERT INTO tasks (name) VALUES ('slow') RETURNING id");
+        executeAll(client, "INSERT INTO tasks (name) VALUES ('fast')", "BEGIN");
+        long claimedId = readLong(client, "SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        executeAll(otherClient, "COMMIT");
+
+        expectFailure("K536", () -> assertSuccess(client, "DELETE FROM tasks WHERE id = " + claimedId, "COMMIT"));
+    }
+
+    @Test
+    void updateOutlastsTheIndexThatItScans() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE pallets (id int PRIMARY KEY, aisle int, label text)",
+                "CREATE INDEX pallets_aisle ON pallets (aisle)",
+                "INSERT INTO pallets SELECT n, n % 10, md5(n::text) FROM generate_series(1, 100000) n");
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<String> update = threads.submit(() ->
+                    executeForSqlState(client, "UPDATE pallets SET label = md5(repeat(label, 3000)) WHERE aisle = 3"));
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> update.isDone() || countStatements("UPDATE pallets", "rows_scanned > 0") > 0);
+            executeAll(otherClient, "DROP INDEX pallets_aisle");
+            String sqlState = update.get();
+
+            allowFailure("K579", () -> assertThat(sqlState).isEqualTo(SUCCESS));
+        }
+    }
+
+    /** The block may end only with 40001. After a statement's own error, it must accept ROLLBACK TO. */
+    @Test
+    void errorInASavepointThatIsSentWithCommitLeavesTheBlockOpen() throws Exception {
+        executeAll(
+                otherClient,
+                "CREATE TABLE ports (id int PRIMARY KEY)",
+                "INSERT INTO ports VALUES (10), (20)",
+                "CREATE TABLE ships (port_id int REFERENCES ports INITIALLY DEFERRED)",
+                "CREATE TABLE cranes (id int PRIMARY KEY, port_id int REFERENCES ports)");
+        try (WireClient session = WireClient.connect(cluster.getSqlPort(1))) {
+            session.runQuery("SET tidemark.pipeline_mode = 'atomic'");
+            assertThat(session.runPipeline("BEGIN", "INSERT INTO ships VALUES (10)"))
+                    .endsWith("Z(T)");
+            executeAll(otherClient, "DELETE FROM ports WHERE id = 20");
+
+            String transcript = session.runPipeline(
+                    "SAVEPOINT crane",
+                    "INSERT INTO cranes VALUES (1, 20) ON CONFLICT (id) DO NOTHING",
+                    "RELEASE crane",
+                    "COMMIT");
+
+            expectFailure("K580", () -> assertThat(transcript).containsAnyOf("E(40001)", "E(23503) Z(E)"));
+        }
+    }
+
+    @Test
+    void blockCommitsAfterRollingBackALargeInsertWithTwoViolations() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE carriers (id int PRIMARY KEY)",
+                "INSERT INTO carriers VALUES (0)",
+                "CREATE TABLE contracts (id int PRIMARY KEY, carrier_id int REFERENCES carriers)",
+                "INSERT INTO contracts VALUES (40, 0)",
+                "BEGIN",
+                "SAVEPOINT import");
+        assertThat(executeForSqlState(
+                        client, "INSERT INTO contracts SELECT n, (n = 90)::int FROM generate_series(1, 12000) n"))
+                .startsWith("23");
+
+        expectFailure(
+                "K580", () -> assertSuccess(client, "ROLLBACK TO import", "INSERT INTO carriers VALUES (2)", "COMMIT"));
+    }
+
+    @Test
+    void insertAsOfKeepsItsTimestampUntilCommit() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE rates (id int PRIMARY KEY, cents int)",
+                "INSERT INTO rates VALUES (1, 100), (2, 200)");
+        // This transaction keeps the timestamp readable until the INSERT has run.
+        executeAll(otherClient, "BEGIN", "TABLE rates");
+        String pastRows = "SELECT * FROM rates AS OF " + readLatestTimestamp(client);
+        executeAll(
+                client,
+                "DELETE FROM rates WHERE id = 1",
+                "BEGIN",
+                "INSERT INTO rates " + pastRows + " ON CONFLICT DO NOTHING");
+        executeAll(otherClient, "COMMIT");
+        Polling.waitUntil(
+                Duration.ofSeconds(20),
+                () -> !executeForSqlState(otherClient, pastRows).equals(SUCCESS));
+        executeAll(otherClient, "UPDATE rates SET cents = 250 WHERE id = 2");
+
+        allowFailure("K582", () -> assertSuccess(client, "COMMIT"));
+    }
+
+    @Test
+    void sharedAdvisoryLockQueuesBehindAnExclusiveWaiter() throws Exception {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+                Connection holder = openSession()) {
+            executeAll(holder, "SELECT pg_advisory_lock_shared(5)");
+            Future<String> waiter = threads.submit(() -> executeForSqlState(client, "SELECT pg_advisory_xact_lock(5)"));
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> waiter.isDone()
+                            || countStatements("SELECT pg_advisory_xact_lock", "started_at < now() - interval '1 s'")
+                                    > 0);
+
+            long grantCount = readLong(otherClient, "SELECT pg_try_advisory_xact_lock_shared(5)::int");
+
+            allowFailure(
+                    "K560",
+                    () -> assertThat(grantCount)
+                            .as("shared locks granted ahead of the waiter")
+                            .isZero());
+        }
+    }
+
+    @Test
+    void subscriptionThroughASlotPassesARewrite() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE notices (id int PRIMARY KEY, code int)",
+                "CREATE PUBLICATION notices FOR TABLE notices",
+                "SELECT tidemark.create_slot('notices', 'notices')",
+                "INSERT INTO notices VALUES (1, 1)",
+                "ALTER TABLE notices ALTER code TYPE text");
+        String subscription = "SUBSCRIBE (SELECT id FROM notices) WITH (slot 'notices', snapshot) UP TO "
+                + readLatestTimestamp(client);
+
+        String sqlState = executeForSqlState(client, subscription);
+        executeAll(client, "SELECT pg_drop_replication_slot('notices')");
+
+        expectFailure("K577", () -> assertThat(sqlState).isEqualTo(SUCCESS));
+    }
+}
