@@ -13,4 +13,4 @@ by rank, and the list is bounded.
 
 **Open.** The independent tester of this fix, a model, measured 4 to 5 s of CPU time for each such view after one plain rename, or with 15 comparisons and a changed function in its condition.
 Ten views delayed the first login by 59 and 83 s on busy cores, and their rows were right. By the code, the shortcut in `ViewReplanner.maximizeUses` applies only to the current names.
-Since 0.5.0, gateways report `starting` meanwhile, so `cluster start` no longer returns before they admit clients. `KnownViewUpgradeIssuesTest` is expected to fail: one rename multiplies the bytes that the upgrade allocates by 12.
+Since 0.5.0, gateways report `starting` meanwhile, so `cluster start` no longer returns before they admit clients. `KnownViewUpgradeIssuesTest` is expected to fail: one rename multiplies the bytes that the upgrade allocates by 8 for tables of 12 columns, and by 12 for 40.

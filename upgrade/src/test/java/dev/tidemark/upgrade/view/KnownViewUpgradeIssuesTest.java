@@ -18,13 +18,13 @@ class KnownViewUpgradeIssuesTest {
         long bytesWithoutRename = measureUpgradeBytes("ALTER TABLE t0 ADD spare int");
         long bytesWithRename = measureUpgradeBytes("ALTER TABLE t0 RENAME c1 TO renamed");
 
-        expectFailure("K463", () -> assertThat(bytesWithRename).isLessThan(5 * bytesWithoutRename));
+        expectFailure("K463", () -> assertThat(bytesWithRename).isLessThan(3 * bytesWithoutRename));
     }
 
     /** The stored plan has {@code abs} where the text has {@code -}, so that no reading is exact. */
     private static long measureUpgradeBytes(String ddl) {
         String columns =
-                IntStream.range(1, 40).mapToObj(index -> ", c" + index + " int").collect(Collectors.joining());
+                IntStream.range(1, 12).mapToObj(index -> ", c" + index + " int").collect(Collectors.joining());
         String tables = IntStream.range(0, 4)
                 .mapToObj(index -> "CREATE TABLE t" + index + " (id int PRIMARY KEY" + columns + ");")
                 .collect(Collectors.joining());
