@@ -285,11 +285,6 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
         }
 
         @Override
-        public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
-            return false;
-        }
-
-        @Override
         public void setCatalogBuilder(UnaryOperator<Catalog> builder) {
             throw SqlException.createUnsupported("DDL in a transaction of the fake coordinator");
         }

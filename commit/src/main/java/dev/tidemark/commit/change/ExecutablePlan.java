@@ -233,6 +233,13 @@ public final class ExecutablePlan {
         return deterministic;
     }
 
+    /** Returns whether two executions on one state may differ, because of the time, random values or the session's sequence values. */
+    public boolean variesBySubmission() {
+        return Plans.containsNode(
+                plan.source(),
+                node -> Plans.listOwnExpressions(node).stream().anyMatch(Intrinsics::variesBySubmission));
+    }
+
     /** Returns whether the statement is a query that only filters and projects one scan. */
     public boolean isSingleScanQuery() {
         return singleScanQuery;

@@ -10,6 +10,9 @@ public final class OutcomeErrors {
                     "could not serialize access: a concurrent submission of the same request id has committed")
             .withHint("Send the transaction again with the same request id.");
 
+    /** A reason for {@link #createResultsUnavailable}. */
+    public static final String VALUES_NOT_RETAINED = "the values that this statement returned are not retained";
+
     private OutcomeErrors() {}
 
     public static SqlError createFenced(Outcome fence) {
@@ -42,6 +45,24 @@ public final class OutcomeErrors {
     /** Returns what {@code unavailable}, an error of {@link #createResultsUnavailable}, means if it keeps a later write from running. */
     public static SqlError createRestSkipped(SqlError unavailable) {
         return createIncomplete(unavailable.message() + ", so the rest of its pipeline could not run");
+    }
+
+    /** Returns what {@code unavailable} means if a later statement of its pipeline has failed with {@code failure}. */
+    public static SqlError createRestFailed(SqlError unavailable, SqlError failure) {
+        return createIncomplete("%s, and a later statement has failed with SQLSTATE %s: %s"
+                .formatted(unavailable.message(), failure.state().getCode(), failure.message()));
+    }
+
+    /** Returns whether the SQLSTATE of {@code error} tells a client that its request may have committed. */
+    public static boolean describesOutcome(SqlError error) {
+        return switch (error.state()) {
+            case REQUEST_RESULTS_UNAVAILABLE,
+                    REQUEST_COMMITTED_WITH_OTHER_STATEMENTS,
+                    REQUEST_TOO_OLD,
+                    REST_OF_PIPELINE_FENCED,
+                    STATEMENT_COMPLETION_UNKNOWN -> true;
+            default -> false;
+        };
     }
 
     private static SqlError createIncomplete(String message) {

@@ -69,9 +69,20 @@ public record OutcomeSignature(
         return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null);
     }
 
-    /** Returns the signature of the DDL statement with {@code digest}, before which its request has undone {@code undoneWrites}. */
-    public static OutcomeSignature createForDefinition(long digest, List<UndoneWrite> undoneWrites) {
-        return create(new long[] {digest}, undoneWrites.isEmpty() ? null : new Interaction(0, undoneWrites));
+    /**
+     * Returns the signature of the DDL statement with {@code digest}, before which its request has undone {@code undoneWrites}.
+     *
+     * @param submissionId is 0 unless the statement returns values that another submission would not
+     */
+    public static OutcomeSignature createForDefinition(long digest, List<UndoneWrite> undoneWrites, long submissionId) {
+        return create(
+                new long[] {digest},
+                undoneWrites.isEmpty() && submissionId == 0 ? null : new Interaction(submissionId, undoneWrites));
+    }
+
+    /** Returns the {@link Interaction#submissionId}, or 0. */
+    public long getSubmissionId() {
+        return interaction == null ? 0 : interaction.submissionId();
     }
 
     public OutcomeSignature withParameterOids(Map<Long, List<Integer>> oids) {

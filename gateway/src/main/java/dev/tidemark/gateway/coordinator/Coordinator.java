@@ -73,7 +73,7 @@ public interface Coordinator {
                         newCatalog,
                         writes,
                         id,
-                        OutcomeSignature.createForDefinition(digest, List.of()),
+                        OutcomeSignature.createForDefinition(digest, List.of(), 0),
                         _ -> Optional.empty(),
                         null),
                 cancellation);

@@ -18,10 +18,10 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +40,8 @@ public final class OutcomeReplay {
 
     private final List<OutcomeSignature.UndoneWrite> answeredEarlierWrites = new ArrayList<>();
 
-    /** The indexes of the outputs whose statements have returned the different row count of an earlier block. */
-    private final BitSet contradictedIndexes = new BitSet();
+    /** Whether the further statements are known to be rolled back with their block. */
+    private boolean isRollbackExpected;
 
     /** The outputs whose statements now have other column names. */
     private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
@@ -80,6 +80,12 @@ public final class OutcomeReplay {
         if (outcome.signature() != null && !outcome.signature().digests().equals(signature.digests())) {
             throw createMismatch();
         }
+        if (signature.getSubmissionId() != 0
+                && (outcome.signature() == null
+                        || outcome.signature().getSubmissionId() != signature.getSubmissionId())) {
+            throw OutcomeErrors.createResultsUnavailable(outcome, OutcomeErrors.VALUES_NOT_RETAINED)
+                    .toException();
+        }
         return outcome.getRowCount();
     }
 
@@ -117,13 +123,9 @@ public final class OutcomeReplay {
         return answeredEarlierWrites;
     }
 
-    /** Returns TM001 if a statement that the client has not rolled back has returned another row count than it committed with. */
-    @Nullable
-    public SqlError findRowCountError() {
-        return contradictedIndexes.isEmpty()
-                ? null
-                : OutcomeErrors.createResultsUnavailable(
-                        outcome, "this session has received the row counts of a block that was rolled back before it");
+    /** Declares that the block of the further statements will not commit, so that they cannot be the committed ones. */
+    public void expectRollback() {
+        isRollbackExpected = true;
     }
 
     /** Compares only the writes that took effect, for a caller that has already answered the others. */
@@ -156,8 +158,8 @@ public final class OutcomeReplay {
         if (planned.isQuery() && expectsFailure(List.of(statement))) {
             return replayEarlierWrite(statement, planned);
         }
-        int index = outputIndex;
-        for (; index < outcome.outputs().size() && outcome.outputs().get(index).isQuery(); index++) {
+        int writeIndex = findNextWriteIndex();
+        for (int index = outputIndex; index < writeIndex; index++) {
             if (isRecordedAt(index, statement, planned)) {
                 return takeOutput(index, statement, planned);
             }
@@ -165,7 +167,7 @@ public final class OutcomeReplay {
         if (planned.isQuery()) {
             return null;
         }
-        outputIndex = index;
+        outputIndex = writeIndex;
         StatementOutput earlier = replayEarlierWrite(statement, planned);
         if (earlier != null) {
             return earlier;
@@ -173,6 +175,73 @@ public final class OutcomeReplay {
         StatementOutput output = replayWrite(statement, planned);
         skipEarlierWrites();
         return output;
+    }
+
+    private int findNextWriteIndex() {
+        int index = outputIndex;
+        while (index < outcome.outputs().size() && outcome.outputs().get(index).isQuery()) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the recorded result of a query that is answered before the commit, or null. {@link #rollBackTo} does not count it. */
+    public @Nullable StatementResult findRecordedQuery(Statement query, LiveStatement planned) {
+        for (int index = outputIndex; index < findNextWriteIndex() && !maySeeUndoneWrites(); index++) {
+            if (isRecordedAt(index, query, planned)) {
+                StatementOutput output = takeOutput(index, query, planned);
+                answeredIndexes.removeLast();
+                return createResult(planned, output);
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns a timestamp whose tables are those under which the commit has validated the next query, or 0 if there is none. That is
+     * the one before the commit until the first write, and that of the commit after the last. Two transactions may share a stage's timestamp.
+     */
+    public long findQueryTimestamp() {
+        if (maySeeUndoneWrites()) {
+            return 0;
+        }
+        if (outcome.outputs().subList(0, outputIndex).stream().allMatch(StatementOutput::isQuery)) {
+            return outcome.timestamp() - 1;
+        }
+        return findNextWriteIndex() == outcome.outputs().size() && outcome.stageId() == 0 ? outcome.timestamp() : 0;
+    }
+
+    private boolean maySeeUndoneWrites() {
+        return answeredIndexes.contains(-1) || !answeredEarlierWrites.isEmpty() || !expectedEarlierWrites.isEmpty();
+    }
+
+    /** Returns how many of the next writes have {@code digest}, in the order in which {@link #replayStatement} matches them. */
+    public int countNextWrites(long digest) {
+        long count = expectedEarlierWrites.stream()
+                .takeWhile(write -> write.digest() == digest)
+                .count();
+        if (count == 0) {
+            long writeCount = countAnsweredWrites();
+            for (OutcomeSignature.UndoneWrite undone : undoneWrites.subList(undoneIndex, undoneWrites.size())) {
+                if (undone.index() == writeCount + count && undone.digest() == digest) {
+                    count++;
+                } else if (count > 0) {
+                    break;
+                }
+            }
+        }
+        if (count == 0 && outcome.signature() instanceof OutcomeSignature signature) {
+            count = IntStream.range(findNextWriteIndex(), outcome.outputs().size())
+                    .takeWhile(index -> signature.hasDigest(index, digest))
+                    .count();
+        }
+        return (int) count;
+    }
+
+    private long countAnsweredWrites() {
+        return answeredIndexes.stream()
+                .filter(index -> index < 0 || !outcome.outputs().get(index).isQuery())
+                .count();
     }
 
     private @Nullable StatementOutput replayEarlierWrite(Statement statement, LiveStatement planned) {
@@ -186,8 +255,12 @@ public final class OutcomeReplay {
         StatementOutput output = replayWriteOfOtherBlock(earlier, planned);
         if (mayBeCommitted) {
             answeredIndexes.removeLast();
-            contradictedIndexes.set(
-                    outputIndex, outcome.outputs().get(outputIndex).rowCount() != output.rowCount());
+            if (!isRollbackExpected && outcome.outputs().get(outputIndex).rowCount() != output.rowCount()) {
+                throw OutcomeErrors.createResultsUnavailable(
+                                outcome,
+                                "this write has one row count in it, and another in a block that was rolled back before it")
+                        .toException();
+            }
             takeOutput(outputIndex, statement, planned);
         }
         return output;
@@ -291,7 +364,6 @@ public final class OutcomeReplay {
             int index = answeredIndexes.removeLast();
             outputIndex = index < 0 ? outputIndex : index;
         }
-        contradictedIndexes.clear(outputIndex, outcome.outputs().size());
     }
 
     /** Throws unless the answered statements are exactly the writes that took effect. */
@@ -310,9 +382,7 @@ public final class OutcomeReplay {
 
     /** A resubmission may leave out writes that were undone, as after an error that does not recur. */
     private OutcomeSignature.@Nullable UndoneWrite takeUndoneWrite(long digest) {
-        long writeCount = answeredIndexes.stream()
-                .filter(index -> index < 0 || !outcome.outputs().get(index).isQuery())
-                .count();
+        long writeCount = countAnsweredWrites();
         for (int index = undoneIndex; index < undoneWrites.size(); index++) {
             OutcomeSignature.UndoneWrite undone = undoneWrites.get(index);
             if (undone.index() == writeCount && undone.digest() == digest) {

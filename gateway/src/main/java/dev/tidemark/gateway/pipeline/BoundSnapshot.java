@@ -4,6 +4,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.Resubmission;
 import org.jspecify.annotations.Nullable;
 
 /** What a query that is bound, and has not started, will read. It keeps its transaction open until it is closed. */
@@ -22,7 +23,11 @@ public final class BoundSnapshot implements AutoCloseable {
             throw SqlException.createUnsupported(
                     "a locking clause in a portal that was bound before a commit of its pipeline");
         }
-        return transaction.runQuery(query.withReadPosition(position.withCommit(transaction.getCommitTimestamp())));
+        Statement positioned = query.withReadPosition(position.withCommit(transaction.getCommitTimestamp()));
+        return transaction.findKnownResubmission() instanceof Resubmission resubmission
+                        && !query.digest().callsSystemFunction()
+                ? transaction.replayQuery(resubmission, positioned)
+                : transaction.runQuery(positioned);
     }
 
     @Override

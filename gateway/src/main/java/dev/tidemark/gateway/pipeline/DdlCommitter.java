@@ -28,6 +28,7 @@ public final class DdlCommitter {
     private final SessionResources resources;
     private final StatementRunner runner;
     private final int statementNumber;
+    private long submissionId;
 
     DdlCommitter(SessionResources resources, StatementRunner runner, int statementNumber) {
         this.resources = resources;
@@ -44,6 +45,11 @@ public final class DdlCommitter {
         CompletableFuture.delayedExecutor(UNDO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> cancellation.cancel(SqlError.of(SqlState.QUERY_CANCELED, "timeout")));
         return cancellation;
+    }
+
+    /** Makes the statement, whose result depends on its execution with {@code seed}, fail with TM001 if another submission commits it. */
+    public void requireOwnCommit(long seed) {
+        submissionId = seed;
     }
 
     private boolean hasEarlierWrites() {
@@ -149,7 +155,7 @@ public final class DdlCommitter {
     /** The undone writes belong to the first outcome after them, which is that of the earlier writes if there are any. */
     private OutcomeSignature createSignature(long digest) {
         return OutcomeSignature.createForDefinition(
-                digest, hasEarlierWrites() ? List.of() : runner.listUnorderedWrites());
+                digest, hasEarlierWrites() ? List.of() : runner.listUnorderedWrites(), submissionId);
     }
 
     private TransactionId allocateId(TransactionId.@Nullable Request preferred) {

@@ -81,6 +81,11 @@ public record DdlStatement(
                 changed.nextId());
     }
 
+    /** Returns this statement for its parts beyond {@link DdlPlan#maxWriteCount}. Their own digest lets a resubmission count them. */
+    DdlStatement toExtraPart() {
+        return new DdlStatement(plan, context, () -> ~digest.getAsLong(), accessCheck, derivesRows);
+    }
+
     /** Returns the part of this statement that {@code planner} plans. */
     Statement createPart(Function<Catalog, ExecutablePlan> planner) {
         return new Statement(

@@ -5,6 +5,8 @@ import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
 import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CatalogDependencies;
@@ -13,6 +15,7 @@ import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.gateway.transaction.Transaction;
 import dev.tidemark.gateway.transaction.WriteOptions;
 import dev.tidemark.sql.catalog.Catalog;
@@ -119,6 +122,67 @@ final class OpenTransaction extends AdmittedExecution {
         return runPlannedRead(statement, () -> super.runQuery(statement));
     }
 
+    /** As {@link #runQuery(Statement)}. If the request id of {@code options} has committed, it returns the first result or an unavailable one. */
+    StatementResult runQuery(Statement query, WriteOptions options) {
+        if (options.requestId() == null || query.digest().callsSystemFunction()) {
+            return runQuery(query);
+        }
+        boolean readsTables = readsTables(query);
+        Statement statement = query;
+        Resubmission resubmission = lookUpForQuery(options, readsTables);
+        if (resubmission == null && query.locking() != null) {
+            statement = lockRows(query, null);
+            // The last holder of a lock may be another submission.
+            resubmission = lookUpForQuery(options, readsTables);
+        }
+        if (resubmission != null) {
+            return replayQuery(resubmission, query);
+        }
+        transaction.recordLiveResult(query.context().seed(), true);
+        return runQuery(statement);
+    }
+
+    private boolean readsTables(Statement query) {
+        try {
+            return query.planner().apply(resources.coordinator().getCatalog()).readsTables();
+        } catch (SqlException _) {
+            // Running the query reports the error.
+            return false;
+        }
+    }
+
+    StatementResult replayQuery(Resubmission resubmission, Statement query) {
+        hasLockingRead |= query.locking() != null;
+        CapacityPool pool = readsTables(query)
+                ? selectQueryPool(query)
+                : resources.admission().tableFreeQueries();
+        return retainResult(resources
+                .activity()
+                .runQuery(() -> runAdmitted(Phase.READING, pool, () -> resubmission.replayQuery(query))));
+    }
+
+    /** As {@link #lookUpResubmission}, but an id under which nothing has committed does not fail a statement that only reads. */
+    @Nullable
+    Resubmission lookUpForQuery(WriteOptions options, boolean needsSnapshot) {
+        try {
+            return lookUpResubmission(options, needsSnapshot);
+        } catch (SqlException e) {
+            boolean followsCommit = resources.settings().hasCommittedRequest();
+            if (e.getState() == SqlState.REQUEST_FENCED
+                    || (followsCommit
+                            && (e.getState() == SqlState.REQUEST_TOO_OLD
+                                    || e.getState() == SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS))) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    /** See {@link Transaction#recordLiveResult}. */
+    void recordUnrepeatableResult(long seed) {
+        transaction.recordLiveResult(seed, false);
+    }
+
     /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
     private Statement lockRows(Statement statement, @Nullable WriteOptions options) {
         if (statement.locking() == null) {
@@ -205,9 +269,16 @@ final class OpenTransaction extends AdmittedExecution {
         });
     }
 
-    boolean isResubmission(WriteOptions options) {
+    /** See {@link Transaction#lookUpResubmission}. */
+    @Nullable
+    Resubmission lookUpResubmission(WriteOptions options, boolean needsSnapshot) {
         throwIfFailed();
-        return transaction.isResubmission(options, getCancellation());
+        return transaction.lookUpResubmission(options, needsSnapshot, getCancellation());
+    }
+
+    @Nullable
+    Resubmission findKnownResubmission() {
+        return transaction.findKnownResubmission();
     }
 
     /** Returns the DDL of the transaction, which the session's statements see from now on. */

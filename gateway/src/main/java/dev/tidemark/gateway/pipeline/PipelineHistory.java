@@ -80,8 +80,13 @@ final class PipelineHistory {
         String rest =
                 error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? "outcome unknown" : "rolled back or skipped";
         SqlError annotated =
-                error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones)"
-                        .formatted(error.message(), committed, rest, firstOpenNumber));
+                error.withMessage("%s (committed earlier in this pipeline: %s; %s: statement %d and all later ones%s)"
+                        .formatted(
+                                error.message(),
+                                committed,
+                                rest,
+                                firstOpenNumber,
+                                hasCommitWithoutId ? "" : ", unless another submission has committed them"));
         if (!hasCommitWithoutId || !(error.state().isRetryable() || RESEND_STATES.contains(error.state()))) {
             return annotated;
         }

@@ -31,6 +31,7 @@ final class StatementRunner {
     private final PipelineHistory history;
     private final DeferredError deferredError;
     private final UnorderedWrites unorderedWrites;
+    private final Savepoints savepoints;
     private @Nullable OpenTransaction transaction;
     private long sessionTransactionCount;
 
@@ -54,7 +55,9 @@ final class StatementRunner {
             StatementQueue queue,
             PipelineHistory history,
             DeferredError deferredError,
-            UnorderedWrites unorderedWrites) {
+            UnorderedWrites unorderedWrites,
+            Savepoints savepoints) {
+        this.savepoints = savepoints;
         this.unorderedWrites = unorderedWrites;
         this.deferredError = deferredError;
         this.resources = resources;
@@ -80,6 +83,11 @@ final class StatementRunner {
         return transaction != null && transaction.isUnanswered();
     }
 
+    /** Returns whether the open transaction is known to repeat a committed one. */
+    boolean isTransactionResubmitted() {
+        return transaction != null && transaction.findKnownResubmission() != null;
+    }
+
     /** Returns whether the last round reached its commit, as opposed to failing in one of its statements. */
     boolean hasCommitEnded() {
         return commitEnded;
@@ -90,12 +98,15 @@ final class StatementRunner {
     }
 
     /** Runs a query that shares its snapshot with no other statement. */
-    StatementResult runSingleQuery(Statement statement, @Nullable Long asOfTimestamp) {
-        AdmittedExecution single = statement.locking() == null
+    StatementResult runSingleQuery(Statement statement, @Nullable Long asOfTimestamp, WriteOptions.Mode mode) {
+        boolean mayBeResubmitted = asOfTimestamp == null && resources.settings().peekRequestId() != null;
+        AdmittedExecution single = statement.locking() == null && !mayBeResubmitted
                 ? AdmittedExecution.beginDirect(resources, asOfTimestamp)
                 : OpenTransaction.begin(resources, asOfTimestamp);
         try {
-            return single.runQuery(statement);
+            return mayBeResubmitted && single instanceof OpenTransaction open
+                    ? open.runQuery(statement, createWriteOptions(mode))
+                    : single.runQuery(statement);
         } finally {
             single.end();
         }
@@ -103,13 +114,24 @@ final class StatementRunner {
 
     /** Answers the queue from the snapshot and the buffered writes, without committing. */
     void bufferQueue(WriteOptions.Mode mode) {
+        bufferQueue(mode, false);
+    }
+
+    /** See {@link WriteOptions#precedesRollback}. */
+    void bufferQueue(WriteOptions.Mode mode, boolean precedesRollback) {
         List<QueuedStatement> statements = queue.getPrefix(queue.getSize());
         if (statements.isEmpty()) {
             return;
         }
-        WriteOptions options = createWriteOptions(mode, statements.getLast().number() < history.getStatementCount());
+        List<OutcomeSignature.UndoneWrite> earlierWrites = unorderedWrites.listWrites();
         queue.answerPrefix(statements.size(), index -> {
             QueuedStatement queued = statements.get(index);
+            WriteOptions options = new WriteOptions(
+                    mode,
+                    resources.settings().peekRequestId(),
+                    earlierWrites,
+                    queued.number() < history.getStatementCount(),
+                    precedesRollback);
             StatementResult result;
             try {
                 result = evaluateQueued(statements, index, options);
@@ -117,12 +139,25 @@ final class StatementRunner {
                 recordTransientFailure(queued, e.getError());
                 throw e;
             }
-            if (result.unavailableError() != null) {
-
-                deferredError.start(result.unavailableError());
+            if (queued.kind() == StatementKind.QUERY) {
+                reportUnavailableQuery(result);
+            } else {
+                deferError(result.unavailableError());
             }
             queued.receiver().receiveResult(result, null);
         });
+    }
+
+    /**
+     * Defers the error of an unavailable {@code result}. Inside a savepoint it throws it instead, because the first submission of the query may have
+     * failed and skipped the statements after it.
+     */
+    void reportUnavailableQuery(StatementResult result) {
+        if (result.unavailableError() != null && !savepoints.isEmpty()) {
+            result.rows().close();
+            throw result.unavailableError().toException();
+        }
+        deferError(result.unavailableError());
     }
 
     /** Returns whether the queue succeeds at the snapshot, in which case its commit must follow. It answers nothing. */
@@ -134,7 +169,7 @@ final class StatementRunner {
                             statements.stream()
                                     .flatMap(queued -> queued.parts().stream())
                                     .toList(),
-                            createWriteOptions(WriteOptions.Mode.ATOMIC, false));
+                            createWriteOptions(WriteOptions.Mode.ATOMIC));
         } catch (SqlException e) {
             recordTransientFailure(statements.getFirst(), e.getError());
             queue.answerPrefix(1, _ -> {
@@ -144,9 +179,8 @@ final class StatementRunner {
         }
     }
 
-    WriteOptions createWriteOptions(WriteOptions.Mode mode, boolean hasLaterStatement) {
-        return new WriteOptions(
-                mode, resources.settings().peekRequestId(), unorderedWrites.listWrites(), hasLaterStatement);
+    WriteOptions createWriteOptions(WriteOptions.Mode mode) {
+        return new WriteOptions(mode, resources.settings().peekRequestId(), unorderedWrites.listWrites(), false, false);
     }
 
     private StatementResult evaluateQueued(List<QueuedStatement> statements, int index, WriteOptions options) {
@@ -165,7 +199,7 @@ final class StatementRunner {
         }
         Statement statement = queued.parts().getLast();
         return queued.kind() == StatementKind.QUERY
-                ? getTransaction().runQuery(statement)
+                ? getTransaction().runQuery(statement, options)
                 : getTransaction().bufferWrite(statement, queued.getBufferedBytes(), options);
     }
 

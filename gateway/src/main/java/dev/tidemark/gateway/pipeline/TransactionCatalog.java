@@ -10,6 +10,7 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
@@ -18,7 +19,6 @@ import dev.tidemark.sql.ddl.EmptyWrites;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -80,14 +80,17 @@ final class TransactionCatalog {
         /** Returns the writes of the statement, after as many empty ones as make their number independent of the catalog. */
         List<Statement> listParts() {
             int writeCount = effect.writes().size();
-            return IntStream.range(Math.min(0, writeCount - ddl.plan().maxWriteCount()), writeCount)
-                    .mapToObj(index -> ddl.createPart(shared -> {
-                        applyEdits(this, shared);
-                        if (!effect.newTables().stream().allMatch(table -> DraftTables.hasDraft(shared, table))) {
-                            throw createConflict();
-                        }
-                        return index < 0 ? EMPTY_WRITE : effect.writes().get(index);
-                    }))
+            int extraCount = writeCount - ddl.plan().maxWriteCount();
+            return IntStream.range(Math.min(0, extraCount), writeCount)
+                    .mapToObj(index -> (index >= 0 && index < extraCount ? ddl.toExtraPart() : ddl)
+                            .createPart(shared -> {
+                                applyEdits(this, shared);
+                                if (!effect.newTables().stream()
+                                        .allMatch(table -> DraftTables.hasDraft(shared, table))) {
+                                    throw createConflict();
+                                }
+                                return index < 0 ? EMPTY_WRITE : effect.writes().get(index);
+                            }))
                     .toList();
         }
 
@@ -129,8 +132,11 @@ final class TransactionCatalog {
     }
 
     /** Returns the parts of a statement that only returns its recorded result. */
-    static List<Statement> listReplayedParts(DdlStatement ddl) {
-        return Collections.nCopies(ddl.plan().maxWriteCount(), ddl.createPart(_ -> EMPTY_WRITE));
+    static List<Statement> listReplayedParts(DdlStatement ddl, Resubmission resubmission) {
+        int extraCount = resubmission.countNextWrites(ddl.toExtraPart().digest().getAsLong());
+        return IntStream.range(0, extraCount + ddl.plan().maxWriteCount())
+                .mapToObj(index -> (index < extraCount ? ddl.toExtraPart() : ddl).createPart(_ -> EMPTY_WRITE))
+                .toList();
     }
 
     /** Returns a statement that fails with the error of {@code ddl}, for as long as that has one. */

@@ -10,6 +10,8 @@ import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.TransactionPosition;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.gateway.transaction.WriteOptions;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
@@ -71,6 +73,8 @@ public final class TransactionMachine {
 
     private boolean hasReadInBlock;
     private boolean sessionFenced;
+    private @Nullable SqlError definitionError;
+    private boolean hasFailedInCommittedTransaction;
 
     private enum State {
         SPLIT('I'),
@@ -91,7 +95,7 @@ public final class TransactionMachine {
         this.deferredError = new DeferredError(resources.writer().getOutput(), resources.memory());
         this.queue = new StatementQueue(resources.writer().getOutput(), resources.memory(), deferredError);
         this.unorderedWrites = new UnorderedWrites(settings);
-        this.runner = new StatementRunner(resources, queue, history, deferredError, unorderedWrites);
+        this.runner = new StatementRunner(resources, queue, history, deferredError, unorderedWrites, savepoints);
     }
 
     /** Returns the transaction status of ReadyForQuery. */
@@ -180,23 +184,88 @@ public final class TransactionMachine {
         flushResults();
         boolean independent =
                 asOfTimestamp != null || (lastInPipeline && !isInTransactionBlock() && !runner.hasOpenTransaction());
-        receiver.receiveResult(
+        answerQuery(
                 independent
-                        ? runner.runSingleQuery(statement, asOfTimestamp)
-                        : runner.getTransaction().runQuery(statement),
-                null);
+                        ? runner.runSingleQuery(statement, asOfTimestamp, getMode())
+                        : runner.getTransaction().runQuery(statement, runner.createWriteOptions(getMode())),
+                receiver);
+    }
+
+    private void answerQuery(StatementResult result, ResultReceiver receiver) {
+        runner.reportUnavailableQuery(result);
+        receiver.receiveResult(result, null);
+    }
+
+    /**
+     * Returns whether the current statement may run, although another execution of it would have another result. Otherwise its request
+     * id has committed, and TM001 is deferred. In split mode, the queue must be answered.
+     *
+     * @param mayDefer false if later transactions must not run without the statement, so that the error is thrown
+     */
+    public boolean tryBeginUnrepeatable(long seed, boolean mayDefer) {
+        if (settings.peekRequestId() == null) {
+            return true;
+        }
+        SqlError unavailable = findResubmissionError(OutcomeErrors.VALUES_NOT_RETAINED);
+        if (unavailable == null) {
+            runner.getTransaction().recordUnrepeatableResult(seed);
+            return true;
+        }
+        flushResults();
+        if (!mayDefer) {
+            throw describeSkippedRest(unavailable, getPosition().hasUncommittedWrite())
+                    .toException();
+        }
+        runner.reportUnavailableQuery(StatementResult.createUnavailable(0, unavailable));
+        return false;
+    }
+
+    /** Notes that the definitions make the current statement, which is no write, fail with {@code error}. Its own request may have changed them. */
+    public void recordDefinitionError(SqlError error) {
+        definitionError = error;
+    }
+
+    /** Returns TM001 instead of the {@link #definitionError} if the request id has committed. */
+    private SqlError explainDefinitionError(SqlError error) {
+        boolean isSuspect = error.equals(definitionError) && !error.state().isRetryable();
+        definitionError = null;
+        if (!isSuspect || settings.peekRequestId() == null) {
+            return error;
+        }
+        try {
+            SqlError unavailable = findResubmissionError("this statement cannot be repeated: " + error.message());
+            return unavailable == null ? error : describeSkippedRest(unavailable, false);
+        } catch (SqlException lookUpFailure) {
+            return lookUpFailure.getError();
+        }
+    }
+
+    private @Nullable SqlError findResubmissionError(String reason) {
+        Resubmission resubmission = runner.getTransaction().lookUpForQuery(runner.createWriteOptions(getMode()), false);
+        return resubmission == null ? null : resubmission.createUnavailableError(reason);
+    }
+
+    /** In split mode TM001 would claim too much if the writes of the id are still to come, or if the statement {@code mayCommitLater} than the id. */
+    private SqlError describeSkippedRest(SqlError unavailable, boolean mayCommitLater) {
+        return state == State.SPLIT
+                        && (mayCommitLater || settings.getRequestScope().isIdPending())
+                ? OutcomeErrors.createRestSkipped(unavailable)
+                : unavailable;
     }
 
     /** Answers the queue, and returns the state after it. Only a split pipeline commits while its portals stay open. */
     public BoundSnapshot bindSnapshot() {
         flushResults();
+        if (settings.peekRequestId() != null) {
+            var _ = runner.getTransaction().lookUpForQuery(runner.createWriteOptions(getMode()), state == State.SPLIT);
+        }
         return runner.getTransaction().bindSnapshot(state == State.SPLIT);
     }
 
     /** Runs a query that reads {@code snapshot}, whatever has been written since. */
     public void submitBoundQuery(BoundSnapshot snapshot, Statement statement, ResultReceiver receiver) {
         flushResults();
-        receiver.receiveResult(runner.runBoundQuery(snapshot, statement), null);
+        answerQuery(runner.runBoundQuery(snapshot, statement), receiver);
     }
 
     private void enqueueStatement(StatementKind kind, List<Statement> parts, long inputBytes, ResultReceiver receiver) {
@@ -277,9 +346,25 @@ public final class TransactionMachine {
     public void throwDeferredError(boolean skipsStatement) {
         SqlError error = deferredError.getError();
         if (error != null) {
-            boolean undoesWrite = getPosition().hasUncommittedWrite() && !runner.isTransactionUnanswered();
-            throw (skipsStatement || undoesWrite ? OutcomeErrors.createRestSkipped(error) : error).toException();
+            // After only a query, the writes of the request are still to come.
+            boolean isIncomplete = getPosition().hasUncommittedWrite()
+                    ? !runner.isTransactionResubmitted()
+                    : state == State.SPLIT && settings.peekRequestId() != null && !history.hasCommit();
+            throw (!isInCommittedTransaction() && (skipsStatement || isIncomplete)
+                            ? OutcomeErrors.createRestSkipped(error)
+                            : error)
+                    .toException();
         }
+    }
+
+    /** Returns whether all statements up to the next COMMIT, or the end of an atomic pipeline, belong to a transaction that has committed. */
+    private boolean isInCommittedTransaction() {
+        return state != State.SPLIT && runner.isTransactionResubmitted();
+    }
+
+    /** Returns what {@link #isInCommittedTransaction} was at the last error. */
+    public boolean hasFailedInCommittedTransaction() {
+        return hasFailedInCommittedTransaction;
     }
 
     /** Forgets the pipeline, once it has been answered. */
@@ -311,7 +396,7 @@ public final class TransactionMachine {
         }
         flushResults();
         TransactionalDdl.Parts planned =
-                new TransactionalDdl(resources, runner, ddl, runner.createWriteOptions(getMode(), false)).planParts();
+                new TransactionalDdl(resources, runner, ddl, runner.createWriteOptions(getMode())).planParts();
         enqueueStatement(
                 StatementKind.BLIND_WRITE, planned.parts(), inputBytes + planned.retainedBytes(), (result, commit) -> {
                     planned.onSuccess().run();
@@ -388,7 +473,8 @@ public final class TransactionMachine {
     /** ROLLBACK, which also ends an implicit transaction. {@code chain} is whether a block follows that continues the request. */
     public void rollBack(boolean chain) {
         boolean implicit = !isInTransactionBlock();
-        flushResults();
+        commitReadDependentWrites();
+        runner.bufferQueue(getMode(), true);
         rollBackTransaction();
         if (!chain) {
             settings.getRequestScope().endChain(false);
@@ -513,11 +599,19 @@ public final class TransactionMachine {
         } catch (SqlException earlier) {
             firstError = earlier.getError();
         }
+        firstError = explainDefinitionError(firstError);
         SqlError deferred = deferredError.getError();
         if (deferred != null && runner.isTransactionUnanswered()) {
             runner.getTransaction().fail(deferred);
         }
         deferredError.finish();
+        hasFailedInCommittedTransaction = isInCommittedTransaction();
+        if (deferred != null && !OutcomeErrors.describesOutcome(firstError)) {
+            // The client takes the error for that of the committed statement, whose result was the first to be
+            // discarded.
+            firstError =
+                    hasFailedInCommittedTransaction ? deferred : OutcomeErrors.createRestFailed(deferred, firstError);
+        }
         sessionFenced |= firstError.state() == SqlState.REQUEST_FENCED && settings.peekRequestId() == null;
         if (firstError.state() == SqlState.REQUEST_FENCED
                 && !sessionFenced
@@ -525,7 +619,8 @@ public final class TransactionMachine {
             // The code of a fence would tell a driver that nothing was written under the id.
             firstError = OutcomeErrors.createRestFenced(firstError);
         }
-        SqlError annotated = firstError.equals(deferred) ? firstError : history.annotateError(firstError);
+        SqlError annotated =
+                firstError.equals(deferred) && !isInTransactionBlock() ? firstError : history.annotateError(firstError);
         if (!isInTransactionBlock()) {
             rollBackTransaction();
             settings.getRequestScope().failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));

@@ -6,6 +6,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.gateway.transaction.WriteOptions;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
@@ -19,9 +20,9 @@ record TransactionalDdl(SessionResources resources, StatementRunner runner, DdlS
     /** Plans the statement, and reserves its ids. An error that follows from the catalog becomes that of its only part. */
     Parts planParts() {
         OpenTransaction transaction = runner.getTransaction();
-        if (transaction.isResubmission(options)) {
+        if (transaction.lookUpResubmission(options, true) instanceof Resubmission resubmission) {
             // The shared catalog has the effect of the whole transaction.
-            return new Parts(TransactionCatalog.listReplayedParts(ddl), 0, () -> {});
+            return new Parts(TransactionCatalog.listReplayedParts(ddl, resubmission), 0, () -> {});
         }
         TransactionCatalog catalog = transaction.openCatalog(runner::allocateInternalTransactionId);
         Cancellation cancellation = resources.activity().getCancellation();

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.tidemark.gateway.settings.RequestScope;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.wire.FrontendMessage;
@@ -110,7 +111,7 @@ final class FailedAssignments {
     }
 
     private void skipText(String text) {
-        for (String statement : Splitter.on(';').split(removeComments(text))) {
+        for (String statement : splitStatements(text)) {
             String executed = findExecutedText(statement) + statement;
             if (BLOCK_START.matcher(statement).lookingAt()) {
                 isInSkippedBlock = true;
@@ -145,6 +146,16 @@ final class FailedAssignments {
                         && new String(value, US_ASCII).equalsIgnoreCase(name))) {
             skipAssignment(false);
         }
+    }
+
+    /** Returns the parts of {@code text} between its semicolons, including those inside literals. */
+    static List<String> splitStatements(String text) {
+        return Splitter.on(';').splitToList(removeComments(text));
+    }
+
+    /** Returns the text of the statement that has failed, and those of the rest of its simple Query. */
+    List<String> listUnfinishedTexts() {
+        return restOfQuery.isEmpty() ? List.of(currentText) : Lists.transform(restOfQuery, ParsedStatement::text);
     }
 
     private static String removeComments(String text) {

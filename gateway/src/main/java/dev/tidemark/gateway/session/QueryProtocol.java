@@ -188,6 +188,11 @@ final class QueryProtocol {
         assignments.failCurrentStatement();
     }
 
+    /** See {@link FailedAssignments#listUnfinishedTexts}. */
+    List<String> listUnfinishedTexts() {
+        return assignments.listUnfinishedTexts();
+    }
+
     /** Call it for each message that an error makes the session skip. */
     void skipMessage(FrontendMessage message) {
         assignments.skipMessage(message);

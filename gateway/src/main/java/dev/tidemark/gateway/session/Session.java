@@ -50,6 +50,7 @@ final class Session implements AutoCloseable {
     private final TransactionMachine machine;
     private final StatementStore store;
     private final QueryProtocol queries;
+    private final SkippedStatements skipped;
     private final @Nullable ReplicationCommands replication;
     private final Runnable interruptCheck = this::checkInterrupts;
     private boolean inPipeline;
@@ -62,7 +63,8 @@ final class Session implements AutoCloseable {
     /** The error that says that a transaction is committed, if the pipeline is being skipped because of it. */
     private @Nullable SqlError unavailableError;
 
-    private boolean hasSkippedStatement;
+    /** Whether that error waits for the skipped messages, which decide its code. Drivers report only the first error of a pipeline. */
+    private boolean isUnavailableErrorHeld;
 
     Session(
             GatewayServices services,
@@ -98,6 +100,7 @@ final class Session implements AutoCloseable {
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);
+        this.skipped = new SkippedStatements(store);
         this.replication = settings.getValues().getValue(Setting.REPLICATION).equals("on")
                 ? new ReplicationCommands(services.slots(), resources, machine, reader, this::checkReplicationAllowed)
                 : null;
@@ -138,7 +141,9 @@ final class Session implements AutoCloseable {
                 if (!skippingToSync || message == Signal.SYNC || message == Signal.TERMINATE) {
                     handleMessage(message);
                 } else {
-                    hasSkippedStatement |= message instanceof FrontendMessage.Execute || expectsReady(message);
+                    if (unavailableError != null) {
+                        skipped.skipMessage(message);
+                    }
                     queries.skipMessage(message);
                 }
             } catch (ConnectionClosedException e) {
@@ -163,6 +168,10 @@ final class Session implements AutoCloseable {
     }
 
     private FrontendMessage awaitRestOfPipeline() {
+        if (isUnavailableErrorHeld) {
+            sendUnavailableError();
+            writer.getOutput().flush();
+        }
         if (isFlushPending) {
             machine.flushResults();
             machine.throwDeferredError(false);
@@ -246,11 +255,29 @@ final class Session implements AutoCloseable {
             if (!machine.isInTransactionBlock()) {
                 settings.getRequestScope().checkLocalIdUsed();
             }
-        } else if (unavailableError != null && hasSkippedStatement) {
-            // The client sent these statements before it had read that error, and must not take them for committed.
-            writer.writeDiagnostic(MessageWriter.Severity.ERROR, OutcomeErrors.createRestSkipped(unavailableError));
+        } else {
+            sendUnavailableError();
         }
         sendReadyForQuery();
+    }
+
+    /** Sends TM004 if a later transaction was skipped, which the client must not take for committed, even after it has received TM001. */
+    private void sendUnavailableError() {
+        if (unavailableError == null) {
+            return;
+        }
+        if (skipped.hasLaterTransaction(machine.hasFailedInCommittedTransaction())) {
+            writeError(OutcomeErrors.createRestSkipped(unavailableError));
+            unavailableError = null;
+        } else if (isUnavailableErrorHeld) {
+            writeError(unavailableError);
+        }
+        isUnavailableErrorHeld = false;
+    }
+
+    private void writeError(SqlError error) {
+        services.metrics().recordError(error.state());
+        writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
     }
 
     private void sendError(SqlError failure, boolean endsPipeline) {
@@ -274,13 +301,17 @@ final class Session implements AutoCloseable {
             store.endTransaction(false);
         }
         queries.failMessage();
-        services.metrics().recordError(error.state());
-        writer.writeDiagnostic(MessageWriter.Severity.ERROR, error);
         skippingToSync = true;
         isFlushPending = false;
-        hasSkippedStatement = false;
-        unavailableError = error.state() == SqlState.REQUEST_RESULTS_UNAVAILABLE ? error : null;
+        isUnavailableErrorHeld = error.state() == SqlState.REQUEST_RESULTS_UNAVAILABLE;
+        unavailableError = isUnavailableErrorHeld ? error : null;
+        if (isUnavailableErrorHeld) {
+            skipped.failStatements(queries.listUnfinishedTexts());
+        } else {
+            writeError(error);
+        }
         if (endsPipeline) {
+            sendUnavailableError();
             sendReadyForQuery();
         } else if (!reader.isSyncNext()) {
             writer.getOutput().flush();

@@ -69,6 +69,12 @@ final class StatementDigests {
             }
 
             @Override
+            public boolean callsSystemFunction() {
+                return portal.getPlan().planned().callsSystemFunction()
+                        && !SessionFunctionCalls.readsTables(portal.getPlan());
+            }
+
+            @Override
             public List<Integer> listInferredOids() {
                 return portal.getStatement().listInferredOids();
             }

@@ -182,6 +182,12 @@ final class StatementExecutor {
             machine.answerQueue();
         }
         StatementContext context = contexts.createContext(portal, startMicros, drawSeed());
+        if (isUnrepeatable(compiled)
+                && !machine.tryBeginUnrepeatable(context.seed(), UnrepeatableQueries.maySkip(compiled))) {
+            resources.sequences().discardValues();
+            results.sendRows(portal, List.of(), maxRowCount, getZone());
+            return;
+        }
         if (!compiled.planned().probes().isEmpty()) {
             new PlanProber(resources, context).choosePlan(portal);
         }
@@ -222,6 +228,10 @@ final class StatementExecutor {
         }
     }
 
+    private boolean isUnrepeatable(CompiledStatement statement) {
+        return settings.peekRequestId() != null && UnrepeatableQueries.isUnrepeatable(statement);
+    }
+
     private void executeSessionCalls(
             Portal portal, Action.Query query, StatementContext context, int maxRowCount, Position position) {
         machine.throwDeferredError(true);
@@ -237,6 +247,7 @@ final class StatementExecutor {
                     (result, _) -> inputs.addAll(SessionFunctionCalls.collectRows(
                             result.rows(), resources.work().getResultMemory())));
             machine.flushResults();
+            machine.throwDeferredError(true);
         }
         // The query may have been planned again.
         List<Expression> outputs =
@@ -495,7 +506,12 @@ final class StatementExecutor {
         Runnable interruptCheck = resources.activity().getCancellation()::throwIfCancelled;
         if (machine.isDdlStandalone(() -> position == Position.LAST_IN_QUERY
                 || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)))) {
-            machine.runDdl(executor::runSteps);
+            machine.runDdl(committer -> {
+                if (isUnrepeatable(portal.getPlan())) {
+                    committer.requireOwnCommit(context.seed());
+                }
+                executor.runSteps(committer);
+            });
             sender.accept(executor.getRowCount());
             return;
         }

@@ -276,6 +276,8 @@ final class StatementPreparer {
         if (parsed.kind() == StatementKind.BLIND_WRITE || parsed.kind() == StatementKind.READ_DEPENDENT_WRITE) {
             machine.recordUnqueuedWrite(
                     StatementDigests.computeTextDigest(resources.activity().getLogin(), textHash), failure.getError());
+        } else if (parsed.kind() != StatementKind.SESSION) {
+            machine.recordDefinitionError(failure.getError());
         }
     }
 
@@ -329,7 +331,13 @@ final class StatementPreparer {
     }
 
     void checkRelations(SessionCommand.CheckRelations command) {
-        RelationChecks.checkRelations(resources.catalog().resolveCatalog(refreshCatalog()), command);
+        Catalog catalog = resources.catalog().resolveCatalog(refreshCatalog());
+        try {
+            RelationChecks.checkRelations(catalog, command);
+        } catch (SqlException e) {
+            machine.recordDefinitionError(e.getError());
+            throw e;
+        }
         if (command.kind() == null) {
             // After ANALYZE, the estimates must reflect all writes that preceded it.
             resources.coordinator().discardEstimates();

@@ -69,6 +69,10 @@ final class RequestId {
         return committedCount > 0;
     }
 
+    boolean isPending() {
+        return state == State.PENDING;
+    }
+
     boolean isUnused() {
         return state == State.UNUSED;
     }

@@ -100,6 +100,11 @@ public final class RequestScope {
         return assignmentNumber;
     }
 
+    /** Returns whether the id waits for a write outside a block, which may follow in a later pipeline. */
+    public boolean isIdPending() {
+        return id != null && id.isPending();
+    }
+
     boolean hasCommitted() {
         return id != null && id.hasCommitted();
     }

@@ -65,6 +65,11 @@ public record Statement(
             return false;
         }
 
+        /** Returns whether it calls a function such as {@code tidemark.outcome}, which runs whatever its own request id is. */
+        default boolean callsSystemFunction() {
+            return false;
+        }
+
         /** Returns the types of all parameters if the planner inferred one other than text, and otherwise none. */
         default List<Integer> listInferredOids() {
             return List.of();

@@ -25,8 +25,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Transaction} on the cluster. Its first write selects whether the writes run, or repeat a submission that has committed under
- * their request id. In that case its queries see the committed state.
+ * A {@link Transaction} on the cluster. Its first statement under a request id selects whether the statements run, or repeat a submission
+ * that has committed under that id.
  */
 public final class ClusterTransaction implements Transaction {
     private final TransactionState state;
@@ -38,11 +38,14 @@ public final class ClusterTransaction implements Transaction {
     /** The id for which {@link #writes} was selected. */
     private TransactionId.@Nullable Request selectedId;
 
-    /** The last snapshot at which {@link #selectedId} was looked up. */
+    /** The last snapshot at which {@link #selectedId} was looked up, or 0 if that preceded the snapshot. */
     private long selectionTimestamp;
 
-    /** Whether the client has received the result of a write that ran under {@link #selectedId}, even if it failed or was undone. */
-    private boolean hasAnsweredLiveWrite;
+    /** Whether the client has received the result of a statement that ran under {@link #selectedId}, even if it failed or was undone. */
+    private boolean hasAnsweredLiveStatement;
+
+    /** Whether a query has run before {@link #selectedId} was set, and may have seen the commit of that id. */
+    private boolean hasQueryBeforeId;
 
     public ClusterTransaction(TransactionState state) {
         this.state = state;
@@ -52,39 +55,46 @@ public final class ClusterTransaction implements Transaction {
         writes = liveWrites;
     }
 
-    /** The id can change only while there is no write, as when ROLLBACK TO SAVEPOINT has undone its assignment. */
     private Writes selectWrites(WriteOptions options, Cancellation cancellation) {
+        return selectWrites(options, true, cancellation);
+    }
+
+    /** The id can change only while there is no write, as when ROLLBACK TO SAVEPOINT has undone its assignment. */
+    private Writes selectWrites(WriteOptions options, boolean needsSnapshot, Cancellation cancellation) {
         state.setCancellation(cancellation);
         if (isSelectedForOtherId(options.requestId())) {
             writes = liveWrites;
             selectedId = null;
-            hasAnsweredLiveWrite = false;
+            hasAnsweredLiveStatement = false;
+            hasQueryBeforeId = snapshot.getSteps().hasQuery();
             if (options.requestId() instanceof TransactionId.Request id) {
-                selectAtSnapshot(id, options.unorderedWrites());
+                selectByOutcome(id, needsSnapshot, options.unorderedWrites());
                 selectedId = id;
             }
-        } else if (findIdOfEarlierSnapshot() instanceof TransactionId.Request id) {
-            selectAtSnapshot(id, options.unorderedWrites());
+        } else if (findIdOfEarlierSnapshot(needsSnapshot) instanceof TransactionId.Request id) {
+            selectByOutcome(id, needsSnapshot, options.unorderedWrites());
         }
         return writes;
     }
 
-    /** At the snapshot, the writes either are replayed or meet no row of another submission. */
-    private void selectAtSnapshot(TransactionId.Request id, List<UndoneWrite> unorderedWrites) {
+    /** At the snapshot, the statements either are replayed or meet no row of another submission. */
+    private void selectByOutcome(TransactionId.Request id, boolean needsSnapshot, List<UndoneWrite> unorderedWrites) {
         snapshot.throwIfFailed();
-        ClusterSnapshot current = state.takeSnapshot();
+        ClusterSnapshot current =
+                needsSnapshot || getReadTimestamp() != 0 ? state.takeSnapshot() : state.refreshSnapshot();
         if (findReplay(id, current, unorderedWrites) instanceof ReplayedWrites replayed) {
-            if (hasAnsweredLiveWrite) {
+            if (hasAnsweredLiveStatement) {
                 throw OutcomeErrors.CONCURRENT_SUBMISSION.toException();
             }
             writes = replayed;
         }
-        selectionTimestamp = current.timestamp();
+        selectionTimestamp = getReadTimestamp();
     }
 
-    /** Returns the id of the live writes if a locking clause has moved the snapshot since its look-up, and otherwise null. */
-    private TransactionId.@Nullable Request findIdOfEarlierSnapshot() {
-        return writes == liveWrites && selectionTimestamp != getReadTimestamp() ? selectedId : null;
+    /** Returns the id of the live writes if its look-up precedes the snapshot, as after a lock has moved that, and otherwise null. */
+    private TransactionId.@Nullable Request findIdOfEarlierSnapshot(boolean needsSnapshot) {
+        boolean isOutdated = selectionTimestamp != getReadTimestamp() || (needsSnapshot && selectionTimestamp == 0);
+        return writes == liveWrites && isOutdated ? selectedId : null;
     }
 
     private boolean isSelectedForOtherId(@Nullable TransactionId id) {
@@ -100,15 +110,15 @@ public final class ClusterTransaction implements Transaction {
         OutcomeReplay replay = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
         replay.expectEarlierWrites(
                 unorderedWrites.stream().filter(UndoneWrite::isOfEarlierBlock).count());
-        return new ReplayedWrites(state, replay);
+        return new ReplayedWrites(state, replay, hasQueryBeforeId);
     }
 
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
         // The query would see the rows of both submissions.
-        if (hasAnsweredLiveWrite && findIdOfEarlierSnapshot() instanceof TransactionId.Request id) {
+        if (hasAnsweredLiveStatement && findIdOfEarlierSnapshot(false) instanceof TransactionId.Request id) {
             state.setCancellation(cancellation);
-            selectAtSnapshot(id, List.of());
+            selectByOutcome(id, false, List.of());
         }
         return queries.executeQuery(statement, cancellation);
     }
@@ -170,13 +180,27 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public StatementResult bufferWrite(Statement statement, WriteOptions options, Cancellation cancellation) {
         Writes selected = selectWrites(options, cancellation);
-        hasAnsweredLiveWrite |= selected == liveWrites;
+        hasAnsweredLiveStatement |= selected == liveWrites;
         return selected.bufferWrite(statement, options);
     }
 
     @Override
-    public boolean isResubmission(WriteOptions options, Cancellation cancellation) {
-        return selectWrites(options, cancellation) != liveWrites;
+    public @Nullable Resubmission lookUpResubmission(
+            WriteOptions options, boolean needsSnapshot, Cancellation cancellation) {
+        return selectWrites(options, needsSnapshot, cancellation) instanceof Resubmission found ? found : null;
+    }
+
+    @Override
+    public @Nullable Resubmission findKnownResubmission() {
+        return writes instanceof Resubmission known ? known : null;
+    }
+
+    @Override
+    public void recordLiveResult(long seed, boolean isFromSnapshot) {
+        hasAnsweredLiveStatement = true;
+        if (!isFromSnapshot) {
+            snapshot.getSteps().recordQuery(seed);
+        }
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
@@ -16,7 +15,6 @@ import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.statement.Statement;
-import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,18 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One query, or one commit of statements that have not been answered. Neither has a result to validate, so it needs no {@link Transaction}. */
 public record DirectExecution(TransactionState state) implements ClusterExecution {
-    /** Returns the result of a resubmitted query, whose outcome lacks its rows, on the committed state. It starts at the first read. */
-    static StatementResult repeatQuery(TransactionState resubmitted, Statement query) {
-        ClusterExecution execution =
-                new DirectExecution(new TransactionState(resubmitted.getServices(), resubmitted.getOptions()));
-        Cancellation cancellation = resubmitted.getCancellation();
-        return new StatementResult(
-                0,
-                Cursors.withCloseAction(
-                        Cursors.defer(Cursors.EMPTY, () -> execution.executeQuery(query, cancellation)),
-                        execution::close));
-    }
-
     @Override
     public UpdateCursor executeQuery(Statement statement, Cancellation cancellation) {
         state.setCancellation(cancellation);

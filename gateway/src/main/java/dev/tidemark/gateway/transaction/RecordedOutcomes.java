@@ -42,7 +42,7 @@ final class RecordedOutcomes {
     private static final long MAX_UNPROBED_ID_AGE_MICROS = 200_000;
 
     private static final String CONCURRENT_SUBMISSION =
-            "a concurrent submission did that, and its results may differ from those that this session has received";
+            "another submission did that, and its results may differ from those that this session has received";
 
     private final ClusterClient cluster;
     private final TransactionState state;
@@ -267,16 +267,19 @@ final class RecordedOutcomes {
         }
         replay.skipUndoneWrites();
         Map<Integer, StatementOutput> outputs = new TreeMap<>();
+        Map<Integer, Long> queryTimestamps = new TreeMap<>();
         streamRecordedIndexes(startIndex, boundary).forEach(index -> {
             StatementOutput output = replay.replayStatement(
                     steps.getStatement(index), liveTransaction.getStatements().get(index));
             if (output != null) {
                 outputs.put(index, output);
+            } else {
+                queryTimestamps.put(index, replay.findQueryTimestamp());
             }
         });
         replay.checkComplete();
         boolean contradictsSentResults = contradictsSentResults(outcome, outputs);
-        if (contradictsSentResults && steps.getWriteCount() == 0) {
+        if (contradictsSentResults && outputs.isEmpty()) {
             throw OutcomeErrors.createResultsUnavailable(outcome, CONCURRENT_SUBMISSION)
                     .toException();
         }
@@ -287,7 +290,8 @@ final class RecordedOutcomes {
             if (statement.isDiscarded() || isOwnStage) {
                 results.add(CommittedResults.computeResult(() -> Results.takeResult(statement, output)));
             } else if (output == null) {
-                results.add(DirectExecution.repeatQuery(state, steps.getStatement(index)));
+                results.add(new ResubmittedQueries(state, outcome)
+                        .repeatQuery(steps.getStatement(index), Objects.requireNonNull(queryTimestamps.get(index))));
             } else {
                 results.add(
                         contradictsSentResults
@@ -320,7 +324,7 @@ final class RecordedOutcomes {
                 || outcome.id() instanceof TransactionId.Session
                 || (signature != null
                         && signature.interaction() != null
-                        && signature.interaction().submissionId() == own.submissionId())) {
+                        && signature.getSubmissionId() == own.submissionId())) {
             return false;
         }
         // An outcome holds too little of an undone write to compare its result.

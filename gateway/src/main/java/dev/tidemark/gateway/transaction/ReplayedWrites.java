@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
@@ -13,13 +15,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Answers the writes of a transaction whose request id has committed with their recorded results. Its commit writes nothing. */
-final class ReplayedWrites implements Writes {
+/** Answers the statements of a transaction whose request id has committed with their first results. Its commit writes nothing. */
+final class ReplayedWrites implements Writes, Resubmission {
     private final TransactionState state;
     private final OutcomeReplay replay;
+    private final boolean hasQueryBeforeId;
     private int writeCount;
 
-    ReplayedWrites(TransactionState state, OutcomeReplay replay) {
+    /** With {@code hasQueryBeforeId}, the client has a result that is not its first one, so no write may confirm it. */
+    ReplayedWrites(TransactionState state, OutcomeReplay replay, boolean hasQueryBeforeId) {
+        this.hasQueryBeforeId = hasQueryBeforeId;
         this.state = state;
         this.replay = replay;
     }
@@ -36,6 +41,9 @@ final class ReplayedWrites implements Writes {
 
     @Override
     public StatementResult bufferWrite(Statement statement, WriteOptions options) {
+        if (options.precedesRollback()) {
+            replay.expectRollback();
+        }
         StatementResult result = replayStatement(statement, options.hasLaterStatement());
         writeCount++;
         return result;
@@ -44,7 +52,34 @@ final class ReplayedWrites implements Writes {
     private StatementResult replayStatement(Statement statement, boolean defersError) {
         StatementResult result = replay.answerStatement(
                 statement, statement.createLive(state.getLatestSnapshot().catalog()), defersError);
-        return result != null ? result : DirectExecution.repeatQuery(state, statement);
+        if (result != null && hasQueryBeforeId) {
+            result.rows().close();
+            return StatementResult.createUnavailable(
+                    result.rowCount(),
+                    createUnavailableError("a query has run before the id was set, and may have seen that commit"));
+        }
+        return result != null ? result : repeatQuery(statement);
+    }
+
+    @Override
+    public StatementResult replayQuery(Statement query) {
+        StatementResult recorded = replay.findRecordedQuery(
+                query, query.createLive(state.getLatestSnapshot().catalog()));
+        return recorded != null ? recorded : repeatQuery(query);
+    }
+
+    private StatementResult repeatQuery(Statement query) {
+        return new ResubmittedQueries(state, replay.getOutcome()).repeatQuery(query, replay.findQueryTimestamp());
+    }
+
+    @Override
+    public int countNextWrites(long digest) {
+        return replay.countNextWrites(digest);
+    }
+
+    @Override
+    public SqlError createUnavailableError(String reason) {
+        return OutcomeErrors.createResultsUnavailable(replay.getOutcome(), reason);
     }
 
     @Override
@@ -62,11 +97,13 @@ final class ReplayedWrites implements Writes {
     @Override
     public CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
         PendingTransaction first = transactions.getFirst();
-        if (!replay.expectsFailure(first.statements())) {
+        if (replay.expectsFailure(first.statements())) {
+            replay.expectRollback();
+        } else {
             replay.skipEarlierWrites();
         }
-        List<StatementResult> results = new ArrayList<>(Collections.nCopies(
-                writeCount, new StatementResult(0, UpdateCursor.of(List.of()), replay.findRowCountError())));
+        List<StatementResult> results =
+                new ArrayList<>(Collections.nCopies(writeCount, new StatementResult(0, UpdateCursor.of(List.of()))));
         try {
             first.statements().forEach(statement -> results.add(replayStatement(statement, false)));
             replay.checkComplete();

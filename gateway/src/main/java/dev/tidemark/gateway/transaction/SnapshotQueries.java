@@ -72,7 +72,7 @@ final class SnapshotQueries {
                 statement.planner().apply(evaluator.getLiveTransaction().getCatalog());
         state.checkNames(statement, evaluator.getLiveTransaction().getCatalog());
         if (plan.readsTables()) {
-            snapshot.getSteps().recordQuery();
+            snapshot.getSteps().recordQuery(statement.context().seed());
         }
         if (!plan.readsTables() || plan.readsFewRows()) {
             return openValidatedQuery(evaluator, statement, plan, plan.readsTables());

@@ -30,7 +30,7 @@ final class StepList {
     private final InferredParameterTypes undoneTypes = new InferredParameterTypes();
     private List<UndoneWrite> unorderedWrites = List.of();
     private long submissionId;
-    private boolean hasQueryAfterWrite;
+    private boolean hasQuery;
 
     int getSize() {
         return steps.size();
@@ -88,9 +88,14 @@ final class StepList {
         writeCount++;
     }
 
-    /** Notes a query of tables, whether or not it becomes a step. */
-    void recordQuery() {
-        hasQueryAfterWrite |= writeCount > 0;
+    /** Notes the query with {@code seed}, which has read tables or drawn values, whether or not it becomes a step. */
+    void recordQuery(long seed) {
+        submissionId = seed;
+        hasQuery = true;
+    }
+
+    boolean hasQuery() {
+        return hasQuery;
     }
 
     void recordFailedWrite(Statement statement, SqlError error) {
@@ -157,7 +162,7 @@ final class StepList {
 
     /** Returns what the outcome of the first transaction records of its client, or null if that has received nothing. */
     OutcomeSignature.@Nullable Interaction findInteraction() {
-        return writeCount == 0 && undoneWrites.isEmpty() && unorderedWrites.isEmpty()
+        return writeCount == 0 && undoneWrites.isEmpty() && unorderedWrites.isEmpty() && !hasQuery
                 ? null
                 : new OutcomeSignature.Interaction(
                         submissionId,
@@ -169,9 +174,9 @@ final class StepList {
         return undoneTypes;
     }
 
-    /** Returns whether the client has received a result that no outcome holds: that of an undone write, or of a query that saw a write. */
+    /** Returns whether the client has received a result that no outcome holds: that of an undone write, or of a query. */
     boolean hasUnrecordedResult() {
-        return hasQueryAfterWrite || !undoneWrites.isEmpty();
+        return hasQuery || !undoneWrites.isEmpty();
     }
 
     /** Returns {@code report}, which has a result for each step, without those of the steps that were only validated. */

@@ -80,8 +80,27 @@ public interface Transaction extends ClusterExecution {
         return getReadTimestamp();
     }
 
-    /** Returns whether the request id of {@code options} has committed, so that the writes return their recorded results. */
-    boolean isResubmission(WriteOptions options, Cancellation cancellation);
+    /**
+     * Returns null unless the request id of {@code options} has committed. It throws the error of a write under that id, if there is one.
+     *
+     * @param needsSnapshot whether the next statement reads tables or writes, so that the answer must hold at the snapshot
+     */
+    default @Nullable Resubmission lookUpResubmission(
+            WriteOptions options, boolean needsSnapshot, Cancellation cancellation) {
+        return null;
+    }
+
+    /** Returns the resubmission that a look-up or a write has found, or null. */
+    default @Nullable Resubmission findKnownResubmission() {
+        return null;
+    }
+
+    /**
+     * Notes that the client receives a new result, after {@link #lookUpResubmission} has returned null.
+     *
+     * @param isFromSnapshot false if no commit validates the result, as for a sequence value
+     */
+    default void recordLiveResult(long seed, boolean isFromSnapshot) {}
 
     /**
      * Makes the commit replace the catalog by what {@code builder} makes of the latest one. The sequencer folds no such commit, because

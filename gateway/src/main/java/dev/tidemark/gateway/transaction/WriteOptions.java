@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param unorderedWrites see {@link ClusterExecution#commit}. A resubmission continues after those of earlier blocks.
  * @param hasLaterStatement whether a statement of the same pipeline waits behind the writes. If so, a resubmitted write that was undone and
  *     lacks its rows returns {@link StatementResult#unavailableError} instead of throwing it, which would skip that statement.
+ * @param precedesRollback whether the writes are answered because ROLLBACK follows them
  */
 public record WriteOptions(
         Mode mode,
         TransactionId.@Nullable Request requestId,
         List<UndoneWrite> unorderedWrites,
-        boolean hasLaterStatement) {
+        boolean hasLaterStatement,
+        boolean precedesRollback) {
     /** The kinds of transaction. */
     public enum Mode {
         /** DDL may follow the writes, and must then read their rows however many they are. */

@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -28,15 +27,10 @@ class DirectExecutionTest {
         LongStream.range(0, Long.getLong("simulation.seeds", 60)).parallel().forEach(DirectExecutionTest::comparePaths);
     }
 
-    /** A failure is expected. Any change of the simulation can make this seed draw other requests. */
+    /** This seed sends an undone write with RETURNING, and a fault makes one path answer it before the rest of its block. */
     @Test
     void resubmittedBlockGetsTheSameErrorOnBothPaths() {
-        try {
-            comparePaths(2572);
-        } catch (AssertionError failure) {
-            assertThat(failure).hasMessageContaining("TM004");
-            Assumptions.abort("known issue K480");
-        }
+        comparePaths(2572);
     }
 
     private static void comparePaths(long seed) {

@@ -116,7 +116,7 @@ final class PipelineOracle {
         }
     }
 
-    /** One submission must give all of its results at {@code timestamp}. Those that are reported as committed must have its writes and their results. */
+    /** One submission must give all of its results at {@code timestamp}. Those that are reported as committed must have its writes, and acknowledged ones all its results. */
     private void replayCommit(long timestamp, List<ModelTransaction> candidates) {
         LedgerModel before = states.lastEntry().getValue();
         List<ModelTransaction> reported = candidates.stream()
@@ -138,10 +138,9 @@ final class PipelineOracle {
         states.put(timestamp, ModelTransaction.tryReplay(candidates.getFirst().entries, before));
         reported.stream()
                 .filter(transaction -> transaction.state == State.ACKNOWLEDGED)
-                .forEach(
-                        transaction -> assertThat(ModelTransaction.tryReplay(transaction.listEffectiveWrites(), before))
-                                .as(() -> "replay of the results of " + describe(transaction))
-                                .isNotNull());
+                .forEach(transaction -> assertThat(ModelTransaction.tryReplay(transaction.entries, before))
+                        .as(() -> "replay of the results of " + describe(transaction))
+                        .isNotNull());
         if (candidates.stream().allMatch(candidate -> candidate.commitsWithNext)) {
             Map.Entry<Long, List<ModelTransaction>> next = submissions.higherEntry(timestamp);
             assertThat(next != null

@@ -42,9 +42,10 @@ import java.util.stream.Stream;
 
 /** One session on its own real coordinator. It sends random transactions and records what it is told. */
 final class SimulatedClient {
-    static final WriteOptions ATOMIC = new WriteOptions(WriteOptions.Mode.ATOMIC, null, List.of(), false);
+    static final WriteOptions ATOMIC = new WriteOptions(WriteOptions.Mode.ATOMIC, null, List.of(), false, false);
 
-    private static final WriteOptions SPLIT = new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false);
+    private static final WriteOptions SPLIT =
+            new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false, false);
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS =
             new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null, null);

@@ -105,6 +105,12 @@ public final class Intrinsics {
                 || node.equals(Entropy.UNSEEDED);
     }
 
+    /** Returns whether {@code expression} reads the time, a random value, {@code currval} or {@code lastval}. */
+    public static boolean variesBySubmission(Expression expression) {
+        return Expressions.containsNode(
+                expression, node -> readsTimeOrSeed(node) || SEQUENCE_VALUES_SETTING.equals(getSettingName(node)));
+    }
+
     static @Nullable String getSettingName(Expression node) {
         if (!(node instanceof Expression.Call call && call.function().equals(SETTING))) {
             return null;

@@ -18,6 +18,8 @@ public final class SessionFunctions {
     private static final Pattern NAME = Pattern.compile(
             "pg_(try_)?advisory_|(nextval|setval|pg_(cancel|terminate)_backend|pg_stat_statements_reset)\\(");
 
+    private static final Pattern VARYING_NAME = Pattern.compile("pg_try_advisory_|nextval\\(");
+
     private SessionFunctions() {}
 
     /** The session of the statement. */
@@ -51,6 +53,12 @@ public final class SessionFunctions {
     public static boolean isCall(Expression node) {
         return node instanceof Expression.Call call
                 && NAME.matcher(call.function()).lookingAt();
+    }
+
+    /** Returns whether {@code node} is a call whose result depends on the other sessions. */
+    public static boolean hasVaryingResult(Expression node) {
+        return node instanceof Expression.Call call
+                && VARYING_NAME.matcher(call.function()).lookingAt();
     }
 
     static void defineAll(FunctionRegistry registry) {

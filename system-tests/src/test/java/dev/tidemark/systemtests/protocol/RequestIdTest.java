@@ -321,7 +321,13 @@ class RequestIdTest extends ProtocolFixture {
 
         client.runQuery(INCREMENT);
         beginBlock(observer);
-        assertThat(statements.stream().map(observer::runQuery)).containsExactlyElementsOf(firstResults);
+        // No state that is retained lies between two writes.
+        int queryIndex = statements.indexOf("SELECT v FROM t WHERE id = 1");
+        assertThat(statements.stream().limit(queryIndex).map(observer::runQuery))
+                .containsExactlyElementsOf(firstResults.subList(0, queryIndex));
+        assertThat(observer.runQuery("SAVEPOINT b;" + statements.get(queryIndex)))
+                .endsWith("E(TM001) Z(E)");
+        assertThat(observer.runQuery("ROLLBACK TO b;" + statements.getLast())).endsWith(firstResults.getLast());
         assertThat(observer.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
         assertThat(lookUp()).isEqualTo("committed,1,{2}");
         assertThat(readTable()).isEqualTo("0=2 1=7");

@@ -52,10 +52,12 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
-    void reportsFailureOfRestInsteadOfMissingRows() {
+    void reportsCommitAndFailureOfRest() {
         client.runPipeline(setId, LARGE_INCREMENT);
-        assertThat(client.runPipeline(setId, LARGE_INCREMENT, formatInsert(0))).isEqualTo("C(SET) E(23505) Z(I)");
-        assertThat(client.getLastMessage()).contains("committed earlier in this pipeline: statement 2 at");
+        assertThat(client.runPipeline(setId, LARGE_INCREMENT, formatInsert(0))).isEqualTo("C(SET) E(TM004) Z(I)");
+        assertThat(client.getLastMessage())
+                .contains(
+                        "is already committed", "SQLSTATE 23505", "committed earlier in this pipeline: statement 2 at");
     }
 
     @Test
@@ -203,7 +205,7 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     @Test
-    void resubmissionWithoutUndoneBlockNeverCommitsWithItsRowCount() {
+    void resubmissionWithoutUndoneBlockNeverGetsItsRowCount() {
         String begin = "BEGIN;" + setId + ";" + UPDATE_ALL;
         client.runQuery(ATOMIC_MODE);
         assertThat(client.runQuery(begin + "; ROLLBACK AND CHAIN")).contains("C(UPDATE 1)");
@@ -211,12 +213,12 @@ class ResubmissionTest extends ProtocolFixture {
         client.runQuery(UPDATE_ALL + "; COMMIT");
 
         assertThat(client.runQuery(begin + "; COMMIT")).endsWith("C(UPDATE 2) C(COMMIT) Z(I)");
-        assertThat(client.runQuery(begin)).endsWith("C(UPDATE 1) Z(T)");
-        assertThat(client.runQuery("COMMIT")).isEqualTo("E(TM001) Z(I)");
-        client.runQuery(begin);
-        assertThat(client.runQuery("COMMIT AND CHAIN;" + formatInsert(2) + "; COMMIT"))
-                .isEqualTo("E(TM001) Z(I)");
-        assertThat(readTable()).isEqualTo("0=1 1=1 2=0");
+        for (String rest : List.of("", "; SELECT 1", "; SAVEPOINT a; SET LOCAL test.delay = 0")) {
+            assertThat(client.runQuery(begin + rest)).isEqualTo("C(BEGIN) C(SET) E(TM001) Z(E)");
+            assertThat(client.runQuery("ROLLBACK AND CHAIN;" + UPDATE_ALL + "; COMMIT"))
+                    .isEqualTo("C(ROLLBACK) C(UPDATE 2) C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=1 1=1");
     }
 
     @Test
@@ -244,6 +246,7 @@ class ResubmissionTest extends ProtocolFixture {
                 "ROLLBACK AND CHAIN; SAVEPOINT a",
                 "COMMIT AND CHAIN; SAVEPOINT a");
         Random random = new Random(193);
+        int ambiguousCount = 0;
         client.runQuery(ATOMIC_MODE);
         for (int round = 0; round < 100; round++) {
             createId();
@@ -265,11 +268,21 @@ class ResubmissionTest extends ProtocolFixture {
                 }
             }
             String table = readTable();
-            assertThat(request.stream().map(client::runQuery).toList())
-                    .as("%s", request)
-                    .isEqualTo(responses);
+            for (int index = 0; index < request.size(); index++) {
+                String response = client.runQuery(request.get(index));
+                if (response.equals("E(TM001) Z(E)") && client.getLastMessage().contains("rolled back before it")) {
+                    // The server cannot tell this write from an equal one that has committed with another row count.
+                    String write = request.get(index);
+                    assertThat(request.subList(index + 1, request.size())).anyMatch(later -> later.startsWith(write));
+                    client.runQuery("ROLLBACK");
+                    ambiguousCount++;
+                    break;
+                }
+                assertThat(response).as("%s at %d", request, index).isEqualTo(responses.get(index));
+            }
             assertThat(readTable()).isEqualTo(table);
         }
+        assertThat(ambiguousCount).isLessThan(40);
     }
 
     @Test

@@ -1,0 +1,17 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.core.SqlError;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+
+/** A {@link Transaction} whose request id has committed. Each of its statements gets its first result, or TM001. */
+public interface Resubmission {
+    /** Returns the result of the next statement, which is {@code query}. It may be {@linkplain StatementResult#unavailableError unavailable}. */
+    StatementResult replayQuery(Statement query);
+
+    /** Returns how many of the next recorded writes have {@code digest}. */
+    int countNextWrites(long digest);
+
+    /** Returns TM001. {@code reason} completes a sentence that starts with "but". */
+    SqlError createUnavailableError(String reason);
+}

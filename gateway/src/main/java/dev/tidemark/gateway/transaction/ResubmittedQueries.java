@@ -1,0 +1,92 @@
+package dev.tidemark.gateway.transaction;
+
+import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.StatementOutput;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.statement.LockingClauses;
+import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
+import java.util.List;
+
+/**
+ * Answers the queries of a resubmitted transaction that its {@code outcome} lacks. The commit has validated their results at its
+ * timestamp, so a read of the past returns them again, and a first submission need not record them.
+ */
+record ResubmittedQueries(TransactionState state, Outcome outcome) {
+    private static final int MAX_ROW_COUNT = 10_000;
+
+    /**
+     * Returns the first result of {@code query}, or an unavailable one. It takes no locks.
+     *
+     * @param readTimestamp see {@link dev.tidemark.gateway.outcome.OutcomeReplay#findQueryTimestamp}
+     */
+    StatementResult repeatQuery(Statement query, long readTimestamp) {
+        try {
+            Catalog catalog = state.getLatestSnapshot().catalog();
+            ExecutablePlan plan = query.planner().apply(catalog);
+            if (plan.variesBySubmission()
+                    || (query.locking() instanceof LockingClauses locking && locking.skipsRows())) {
+                return createUnavailable(OutcomeErrors.VALUES_NOT_RETAINED);
+            }
+            if (plan.readsTables() && (readTimestamp == 0 || query.readPosition() != null)) {
+                return createUnavailable("the state that this query saw between its writes is not retained");
+            }
+            if (readsDefinitions(query, plan) && mayHaveChangedDefinitions(catalog)) {
+                return createUnavailable("the definitions that this query saw are not retained");
+            }
+            if (readTimestamp == 0) {
+                return readRows(query, outcome.timestamp() - 1);
+            }
+            RetiredNames.checkDefinedAt(catalog, query.namedColumns().get(), readTimestamp);
+            return readRows(query, readTimestamp);
+        } catch (SqlException e) {
+            return createUnavailable("this query cannot be repeated: " + e.getMessage());
+        }
+    }
+
+    /** Reads all rows at once, so that no error can follow the first of them. */
+    private StatementResult readRows(Statement query, long readTimestamp) {
+        TransactionOptions options = state.getOptions();
+        try (ClusterExecution execution = new DirectExecution(new TransactionState(
+                state.getServices(),
+                new TransactionOptions(
+                        readTimestamp,
+                        options.replicaIndex(),
+                        options.lastCommitTimestamp(),
+                        options.systemRelations())))) {
+            List<Update> rows = Cursors.tryCollect(
+                    execution.executeQuery(query, state.getCancellation()),
+                    MAX_ROW_COUNT,
+                    state.getLimits().memory());
+            return rows == null
+                    ? createUnavailable("the result of this query is too large to be repeated")
+                    : new StatementResult(0, UpdateCursor.of(rows));
+        }
+    }
+
+    private static boolean readsDefinitions(Statement query, ExecutablePlan plan) {
+        return query.looksUpRelations()
+                || Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance);
+    }
+
+    /** The system catalogs have no past. DDL either retires a name, or leaves an outcome with no output or with one of no rows. */
+    private boolean mayHaveChangedDefinitions(Catalog catalog) {
+        List<StatementOutput> outputs = outcome.outputs();
+        return outputs.isEmpty()
+                || outputs.stream().anyMatch(output -> !output.isQuery() && output.rowCount() == 0)
+                || catalog.retiredNames().values().stream().anyMatch(timestamp -> timestamp >= outcome.timestamp());
+    }
+
+    private StatementResult createUnavailable(String reason) {
+        return StatementResult.createUnavailable(0, OutcomeErrors.createResultsUnavailable(outcome, reason));
+    }
+}
