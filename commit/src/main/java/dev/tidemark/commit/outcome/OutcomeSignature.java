@@ -2,11 +2,14 @@ package dev.tidemark.commit.outcome;
 
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param interaction present if the client received results before the commit
  * @param parameterOids by the digest of user and text, the parameter types of the statements for which the planner inferred
  *     one other than text. A list that is too short repeats. Absent if there are none, and in an outcome of a release up to 0.3.0.
+ * @param submitterHashes a hash of the login and the current user of each statement, without duplicates. It tells whether a query, which has
+ *     no digest, is that of another user. Empty for a DDL statement that commits by itself.
  */
 public record OutcomeSignature(
         Bytes digests,
         @Nullable Interaction interaction,
-        @Nullable Map<Long, List<Integer>> parameterOids) {
+        @Nullable Map<Long, List<Integer>> parameterOids,
+        @Since(ClusterVersion.V0_6) List<Integer> submitterHashes) {
     /** Bounds the ordered undone writes of an outcome, and all others together. A resubmission gets TM002 at one beyond this count. */
     public static final int MAX_UNDONE_WRITE_COUNT = 1_000;
 
@@ -66,7 +72,7 @@ public record OutcomeSignature(
         for (long digest : digests) {
             buffer.putLong(digest);
         }
-        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null);
+        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null, List.of());
     }
 
     /**
@@ -86,7 +92,11 @@ public record OutcomeSignature(
     }
 
     public OutcomeSignature withParameterOids(Map<Long, List<Integer>> oids) {
-        return oids.isEmpty() ? this : new OutcomeSignature(digests, interaction, oids);
+        return oids.isEmpty() ? this : new OutcomeSignature(digests, interaction, oids, submitterHashes);
+    }
+
+    public OutcomeSignature withSubmitterHashes(Set<Integer> hashes) {
+        return new OutcomeSignature(digests, interaction, parameterOids, List.copyOf(hashes));
     }
 
     /** Returns whether {@code digest} is at {@code index}. */

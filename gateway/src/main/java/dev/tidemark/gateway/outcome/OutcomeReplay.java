@@ -185,6 +185,15 @@ public final class OutcomeReplay {
         return index;
     }
 
+    /** Throws TM002 if the outcome shows that no statement had the user with {@code submitterHash}, who must not take it for its own. */
+    public void checkSubmitter(int submitterHash) {
+        if (outcome.signature() instanceof OutcomeSignature signature
+                && !signature.submitterHashes().isEmpty()
+                && !signature.submitterHashes().contains(submitterHash)) {
+            throw createMismatch();
+        }
+    }
+
     /** Returns the recorded result of a query that is answered before the commit, or null. {@link #rollBackTo} does not count it. */
     public @Nullable StatementResult findRecordedQuery(Statement query, LiveStatement planned) {
         for (int index = outputIndex; index < findNextWriteIndex() && !maySeeUndoneWrites(); index++) {

@@ -90,6 +90,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
     }
 
     CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
+        resources.checkMayUseRequestId();
         int statementCount = 0;
         long inputBytes = 0;
         for (PendingTransaction transaction : transactions) {

@@ -138,7 +138,7 @@ final class OpenTransaction extends AdmittedExecution {
         if (resubmission != null) {
             return replayQuery(resubmission, query);
         }
-        transaction.recordLiveResult(query.context().seed(), true);
+        transaction.recordLiveResult(query.context().seed(), query.digest().hashSubmitter(), true);
         return runQuery(statement);
     }
 
@@ -165,7 +165,7 @@ final class OpenTransaction extends AdmittedExecution {
     @Nullable
     Resubmission lookUpForQuery(WriteOptions options, boolean needsSnapshot) {
         try {
-            return lookUpResubmission(options, needsSnapshot);
+            return resources.mayUseRequestIds().getAsBoolean() ? lookUpResubmission(options, needsSnapshot) : null;
         } catch (SqlException e) {
             boolean followsCommit = resources.settings().hasCommittedRequest();
             if (e.getState() == SqlState.REQUEST_FENCED
@@ -180,7 +180,7 @@ final class OpenTransaction extends AdmittedExecution {
 
     /** See {@link Transaction#recordLiveResult}. */
     void recordUnrepeatableResult(long seed) {
-        transaction.recordLiveResult(seed, false);
+        transaction.recordLiveResult(seed, resources.getSubmitter().computeHash(), false);
     }
 
     /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
@@ -236,6 +236,7 @@ final class OpenTransaction extends AdmittedExecution {
     /** {@code statementBytes} stay on the session's account, because the coordinator keeps the statement until the end. */
     StatementResult bufferWrite(Statement write, long statementBytes, WriteOptions options) {
         throwIfFailed();
+        resources.checkMayUseRequestId();
         Statement statement = lockRows(write, options);
         hasAttemptedWrite = true;
         resources.memory().checkTransactionBytes(statementBytes);

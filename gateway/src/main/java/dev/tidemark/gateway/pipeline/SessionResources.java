@@ -2,9 +2,12 @@ package dev.tidemark.gateway.pipeline;
 
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.admission.Admission;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.admission.WorkAccount;
+import dev.tidemark.gateway.auth.Submitter;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
@@ -16,11 +19,13 @@ import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.wire.MessageWriter;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * What the transactions of one session run with.
  *
  * @param systemRelations computes the rows of a system relation from its name and arguments
+ * @param mayUseRequestIds returns whether the session's user may write any table
  */
 public record SessionResources(
         Coordinator coordinator,
@@ -36,7 +41,21 @@ public record SessionResources(
         GatewayMetrics metrics,
         StatementStatistics statistics,
         SessionDirectory directory,
-        BiFunction<String, Row, List<Row>> systemRelations) {
+        BiFunction<String, Row, List<Row>> systemRelations,
+        BooleanSupplier mayUseRequestIds) {
+    public Submitter getSubmitter() {
+        return Submitter.of(activity.getLogin(), settings.getValues().currentUserName(), coordinator.getCatalog());
+    }
+
+    /** Throws 42501 if the session has a request id that its user may not commit under. */
+    void checkMayUseRequestId() {
+        if (settings.peekRequestId() != null && !mayUseRequestIds.getAsBoolean()) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: a commit under tidemark.request_id needs the privilege to write a table");
+        }
+    }
+
     /** Sends a notice or warning, unless {@code client_min_messages} suppresses it. */
     public void sendNotice(MessageWriter.Severity severity, SqlError notice) {
         String minimum = settings.getValues().getValue(Setting.CLIENT_MIN_MESSAGES);

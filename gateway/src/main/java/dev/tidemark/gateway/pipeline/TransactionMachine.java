@@ -242,7 +242,11 @@ public final class TransactionMachine {
 
     private @Nullable SqlError findResubmissionError(String reason) {
         Resubmission resubmission = runner.getTransaction().lookUpForQuery(runner.createWriteOptions(getMode()), false);
-        return resubmission == null ? null : resubmission.createUnavailableError(reason);
+        if (resubmission == null) {
+            return null;
+        }
+        resubmission.checkSubmitter(resources.getSubmitter().computeHash());
+        return resubmission.createUnavailableError(reason);
     }
 
     /** In split mode TM001 would claim too much if the writes of the id are still to come, or if the statement {@code mayCommitLater} than the id. */

@@ -58,6 +58,9 @@ final class AccessControl {
     private Privileges privileges = Privileges.NONE;
     private @Nullable Identity identity;
 
+    /** The last catalog under which {@link #mayUseRequestIds} has held. */
+    private long writerCatalogVersion = Long.MIN_VALUE;
+
     /** The user {@code name} with all that it inherits. */
     private record Identity(String name, Role role, Set<String> roleNames) {
         boolean hasRole(Role required) {
@@ -351,10 +354,32 @@ final class AccessControl {
 
     /** Returns the role after all acknowledged DDL, for an action that no commit validates. Whoever may write anything may look up outcomes. */
     private Role refreshRole() {
-        Identity current = resolveIdentity(getCurrentUserName(), refreshCatalog());
-        return !current.hasRole(Role.READ_WRITE) && privileges.grantsAnyWrite(current.roleNames())
+        Catalog catalog = refreshCatalog();
+        Identity current = resolveIdentity(getCurrentUserName(), catalog);
+        return !current.hasRole(Role.READ_WRITE) && mayWriteAnyTable(current, catalog)
                 ? Role.READ_WRITE
                 : current.role();
+    }
+
+    /** Returns whether the session may commit under a request id, or learn its outcome. Either can keep another client's request from running. */
+    boolean mayUseRequestIds() {
+        return mayUseRequestIds(services.coordinator().getCatalog()) || mayUseRequestIds(refreshCatalog());
+    }
+
+    /** The login counts too, because a transaction may write and then assume a role that cannot. */
+    private boolean mayUseRequestIds(Catalog catalog) {
+        if (writerCatalogVersion != catalog.version()
+                && (mayWriteAnyTable(resolveIdentity(getCurrentUserName(), catalog), catalog)
+                        || mayWriteAnyTable(resolveIdentity(activity.getUserName(), catalog), catalog))) {
+            writerCatalogVersion = catalog.version();
+        }
+        return writerCatalogVersion == catalog.version();
+    }
+
+    private static boolean mayWriteAnyTable(Identity identity, Catalog catalog) {
+        return identity.hasRole(Role.READ_WRITE)
+                || catalog.getPrivileges()
+                        .grantsAnyWrite(identity.roleNames(), catalog.tables().keySet());
     }
 
     private static SqlException createDenial(String userName, Privilege privilege, int relationId, Catalog catalog) {

@@ -96,7 +96,8 @@ final class Session implements AutoCloseable {
                 services.metrics(),
                 services.registry().getStatistics(),
                 services.directory(),
-                (name, arguments) -> access.readSystemRelation(name, arguments, catalog));
+                (name, arguments) -> access.readSystemRelation(name, arguments, catalog),
+                access::mayUseRequestIds);
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);
         this.queries = new QueryProtocol(services, resources, machine, reader, access, store);

@@ -5,7 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.ValueCodec;
-import dev.tidemark.gateway.auth.Login;
+import dev.tidemark.gateway.auth.Submitter;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
@@ -23,6 +23,7 @@ final class StatementDigests {
     private static final byte NULL_TAG = 0;
     private static final byte TEXT_TAG = 1;
     private static final byte ENCODED_TAG = 2;
+    private static final byte ROLE_TAG = 3;
 
     private StatementDigests() {}
 
@@ -35,16 +36,21 @@ final class StatementDigests {
     }
 
     /** Returns the digests of the statement of {@code portal}, with the data {@code input} if it is a COPY. */
-    static Statement.Digest createDigest(Login login, Portal portal, @Nullable CopyInput input) {
+    static Statement.Digest createDigest(Submitter submitter, Portal portal, @Nullable CopyInput input) {
         return new Statement.Digest() {
             @Override
             public long getAsLong() {
-                return computeDigest(login, portal, input == null ? null : input.getDataHash());
+                return computeDigest(submitter, portal, input == null ? null : input.getDataHash());
             }
 
             @Override
             public long hashText() {
-                return computeTextDigest(login, portal.getStatement().getTextHash());
+                return computeTextDigest(submitter, portal.getStatement().getTextHash());
+            }
+
+            @Override
+            public int hashSubmitter() {
+                return submitter.computeHash();
             }
 
             @Override
@@ -94,13 +100,13 @@ final class StatementDigests {
         };
     }
 
-    static long computeTextDigest(Login login, HashCode textHash) {
-        return hashBytes(writeUserAndText(login, textHash));
+    static long computeTextDigest(Submitter submitter, HashCode textHash) {
+        return hashBytes(writeUserAndText(submitter, textHash));
     }
 
     /** {@code dataHash} is that of the data of a COPY. */
-    static long computeDigest(Login login, Portal portal, @Nullable HashCode dataHash) {
-        ByteWriter writer = writeUserAndText(login, portal.getStatement().getTextHash());
+    static long computeDigest(Submitter submitter, Portal portal, @Nullable HashCode dataHash) {
+        ByteWriter writer = writeUserAndText(submitter, portal.getStatement().getTextHash());
         for (int index = 0; index < portal.getStatement().getParameterTypes().size(); index++) {
             Object value = portal.getParameters().get(index);
             // A resubmission that can no longer be planned reads an enum as text.
@@ -126,11 +132,15 @@ final class StatementDigests {
         return hashBytes(writer);
     }
 
-    private static ByteWriter writeUserAndText(Login login, HashCode textHash) {
+    private static ByteWriter writeUserAndText(Submitter submitter, HashCode textHash) {
         ByteWriter writer = new ByteWriter(128);
-        writer.writeString(login.userName());
-        writer.writeSigned(login.userId());
+        writer.writeString(submitter.login().userName());
+        writer.writeSigned(submitter.login().userId());
         writer.writeBytes(textHash.asBytes());
+        if (submitter.roleName() != null) {
+            writer.writeByte(ROLE_TAG);
+            writer.writeString(submitter.roleName());
+        }
         return writer;
     }
 

@@ -497,8 +497,7 @@ final class StatementExecutor {
     /** {@code sender} receives the row count. */
     private void executeDdl(
             Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
-        Statement.Digest digest =
-                StatementDigests.createDigest(resources.activity().getLogin(), portal, null);
+        Statement.Digest digest = StatementDigests.createDigest(resources.getSubmitter(), portal, null);
         BiConsumer<CompiledStatement, Catalog> check = access.createCheck(portal.getPlan());
         Consumer<Catalog> accessCheck = catalog -> check.accept(portal.getPlan(), catalog);
         DdlExecutor executor =
@@ -547,7 +546,7 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources.activity().getLogin(), portal, input),
+                StatementDigests.createDigest(resources.getSubmitter(), portal, input),
                 portal.getPlan().onlyLooksUpRelations(),
                 null,
                 null,

@@ -192,7 +192,7 @@ final class StatementPreparer {
                     parsed,
                     declaredTypes,
                     UnplannableWrites.checkMayBeResubmitted(resources, parsed, e),
-                    StatementDigests.computeTextDigest(resources.activity().getLogin(), textHash));
+                    StatementDigests.computeTextDigest(resources.getSubmitter(), textHash));
         }
     }
 
@@ -275,7 +275,7 @@ final class StatementPreparer {
     private void recordFailure(ParsedStatement parsed, HashCode textHash, SqlException failure) {
         if (parsed.kind() == StatementKind.BLIND_WRITE || parsed.kind() == StatementKind.READ_DEPENDENT_WRITE) {
             machine.recordUnqueuedWrite(
-                    StatementDigests.computeTextDigest(resources.activity().getLogin(), textHash), failure.getError());
+                    StatementDigests.computeTextDigest(resources.getSubmitter(), textHash), failure.getError());
         } else if (parsed.kind() != StatementKind.SESSION) {
             machine.recordDefinitionError(failure.getError());
         }

@@ -47,6 +47,11 @@ public record Statement(
             return getAsLong();
         }
 
+        /** Returns a hash of the login and the current user, or 0 if outcomes do not record it. */
+        default int hashSubmitter() {
+            return 0;
+        }
+
         default String getText() {
             return "";
         }

@@ -196,10 +196,10 @@ public final class ClusterTransaction implements Transaction {
     }
 
     @Override
-    public void recordLiveResult(long seed, boolean isFromSnapshot) {
+    public void recordLiveResult(long seed, int submitterHash, boolean isFromSnapshot) {
         hasAnsweredLiveStatement = true;
         if (!isFromSnapshot) {
-            snapshot.getSteps().recordQuery(seed);
+            snapshot.getSteps().recordQuery(seed, submitterHash);
         }
     }
 

@@ -32,7 +32,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,6 +194,7 @@ final class RecordedOutcomes {
         LongArrayList digests = new LongArrayList(boundary.endIndex() - startIndex);
         LongArrayList nameHashes = new LongArrayList(boundary.endIndex() - startIndex);
         InferredParameterTypes types = new InferredParameterTypes();
+        Set<Integer> submitterHashes = new TreeSet<>(steps.getQuerySubmitterHashes());
         boolean hasNames = false;
         for (int index = startIndex; index < boundary.endIndex(); index++) {
             if (isRecorded(index)) {
@@ -201,6 +204,7 @@ final class RecordedOutcomes {
                 nameHashes.add(nameHash);
                 hasNames |= nameHash != 0;
                 types.addStatement(statement);
+                submitterHashes.add(statement.digest().hashSubmitter());
             }
         }
         if (hasNames) {
@@ -210,7 +214,9 @@ final class RecordedOutcomes {
         if (interaction != null) {
             types.addAll(steps.getUndoneTypes());
         }
+        submitterHashes.remove(0);
         return OutcomeSignature.create(digests.toLongArray(), interaction)
+                .withSubmitterHashes(submitterHashes)
                 .withParameterOids(types.getOidsByTextDigest());
     }
 

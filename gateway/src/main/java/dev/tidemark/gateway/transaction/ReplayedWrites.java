@@ -63,6 +63,7 @@ final class ReplayedWrites implements Writes, Resubmission {
 
     @Override
     public StatementResult replayQuery(Statement query) {
+        checkSubmitter(query.digest().hashSubmitter());
         StatementResult recorded = replay.findRecordedQuery(
                 query, query.createLive(state.getLatestSnapshot().catalog()));
         return recorded != null ? recorded : repeatQuery(query);
@@ -70,6 +71,11 @@ final class ReplayedWrites implements Writes, Resubmission {
 
     private StatementResult repeatQuery(Statement query) {
         return new ResubmittedQueries(state, replay.getOutcome()).repeatQuery(query, replay.findQueryTimestamp());
+    }
+
+    @Override
+    public void checkSubmitter(int submitterHash) {
+        replay.checkSubmitter(submitterHash);
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface Resubmission {
     /** Returns how many of the next recorded writes have {@code digest}. */
     int countNextWrites(long digest);
 
+    /** Throws TM002 if the request is not that of the user with {@code submitterHash}. */
+    void checkSubmitter(int submitterHash);
+
     /** Returns TM001. {@code reason} completes a sentence that starts with "but". */
     SqlError createUnavailableError(String reason);
 }

@@ -49,6 +49,10 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
             RetiredNames.checkDefinedAt(catalog, query.namedColumns().get(), readTimestamp);
             return readRows(query, readTimestamp);
         } catch (SqlException e) {
+            if (e.getState().isRetryable()) {
+                // The next resubmission may get the result.
+                throw e;
+            }
             return createUnavailable("this query cannot be repeated: " + e.getMessage());
         }
     }

@@ -72,7 +72,8 @@ final class SnapshotQueries {
                 statement.planner().apply(evaluator.getLiveTransaction().getCatalog());
         state.checkNames(statement, evaluator.getLiveTransaction().getCatalog());
         if (plan.readsTables()) {
-            snapshot.getSteps().recordQuery(statement.context().seed());
+            snapshot.getSteps()
+                    .recordQuery(statement.context().seed(), statement.digest().hashSubmitter());
         }
         if (!plan.readsTables() || plan.readsFewRows()) {
             return openValidatedQuery(evaluator, statement, plan, plan.readsTables());

@@ -11,6 +11,8 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,9 @@ final class StepList {
     private final InferredParameterTypes undoneTypes = new InferredParameterTypes();
     private List<UndoneWrite> unorderedWrites = List.of();
     private long submissionId;
-    private boolean hasQuery;
+
+    /** The {@link Statement.Digest#hashSubmitter} of each answered query. */
+    private final Set<Integer> querySubmitterHashes = new TreeSet<>();
 
     int getSize() {
         return steps.size();
@@ -89,13 +93,17 @@ final class StepList {
     }
 
     /** Notes the query with {@code seed}, which has read tables or drawn values, whether or not it becomes a step. */
-    void recordQuery(long seed) {
+    void recordQuery(long seed, int submitterHash) {
         submissionId = seed;
-        hasQuery = true;
+        querySubmitterHashes.add(submitterHash);
     }
 
     boolean hasQuery() {
-        return hasQuery;
+        return !querySubmitterHashes.isEmpty();
+    }
+
+    Set<Integer> getQuerySubmitterHashes() {
+        return querySubmitterHashes;
     }
 
     void recordFailedWrite(Statement statement, SqlError error) {
@@ -162,7 +170,7 @@ final class StepList {
 
     /** Returns what the outcome of the first transaction records of its client, or null if that has received nothing. */
     OutcomeSignature.@Nullable Interaction findInteraction() {
-        return writeCount == 0 && undoneWrites.isEmpty() && unorderedWrites.isEmpty() && !hasQuery
+        return writeCount == 0 && undoneWrites.isEmpty() && unorderedWrites.isEmpty() && !hasQuery()
                 ? null
                 : new OutcomeSignature.Interaction(
                         submissionId,
@@ -176,7 +184,7 @@ final class StepList {
 
     /** Returns whether the client has received a result that no outcome holds: that of an undone write, or of a query. */
     boolean hasUnrecordedResult() {
-        return hasQuery || !undoneWrites.isEmpty();
+        return hasQuery() || !undoneWrites.isEmpty();
     }
 
     /** Returns {@code report}, which has a result for each step, without those of the steps that were only validated. */

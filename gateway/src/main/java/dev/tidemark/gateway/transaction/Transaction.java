@@ -100,7 +100,7 @@ public interface Transaction extends ClusterExecution {
      *
      * @param isFromSnapshot false if no commit validates the result, as for a sequence value
      */
-    default void recordLiveResult(long seed, boolean isFromSnapshot) {}
+    default void recordLiveResult(long seed, int submitterHash, boolean isFromSnapshot) {}
 
     /**
      * Makes the commit replace the catalog by what {@code builder} makes of the latest one. The sequencer folds no such commit, because

@@ -56,9 +56,10 @@ public record Privileges(
         return byName.getOrDefault(PUBLIC, Set.of()).contains(privilege);
     }
 
-    /** Returns whether {@code roleNames} have any privilege other than SELECT. */
-    public boolean grantsAnyWrite(Set<String> roleNames) {
+    /** Returns whether {@code roleNames} have any privilege other than SELECT on one of {@code tableIds}. */
+    public boolean grantsAnyWrite(Set<String> roleNames, Set<Integer> tableIds) {
         return grants.keySet().stream()
+                .filter(tableIds::contains)
                 .anyMatch(id -> Stream.of(Privilege.values())
                         .anyMatch(privilege -> privilege != Privilege.SELECT && isGranted(roleNames, id, privilege)));
     }

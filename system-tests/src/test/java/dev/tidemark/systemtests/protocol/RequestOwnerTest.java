@@ -1,0 +1,73 @@
+package dev.tidemark.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.gateway.WireClient;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which users may commit under a request id, and which receive its results. */
+class RequestOwnerTest extends ProtocolFixture {
+    private String id;
+    private String begin;
+
+    @BeforeAll
+    void createUsers() {
+        try (WireClient session = connect(1)) {
+            assertThat(session.runQuery("""
+                    CREATE TABLE IF NOT EXISTS exports (id serial PRIMARY KEY, owner text);
+                    CREATE ROLE guest LOGIN; CREATE USER analyst READ ONLY; CREATE ROLE counter LOGIN;
+                    GRANT USAGE, UPDATE ON SEQUENCE exports_id_seq TO counter;
+                    CREATE ROLE north; CREATE ROLE south; CREATE ROLE application LOGIN; GRANT north, south, guest TO application;
+                    GRANT INSERT, SELECT ON exports TO north, south""")).doesNotContain(" E(");
+        }
+    }
+
+    @BeforeEach
+    void createId() {
+        id = UUID.randomUUID().toString();
+        begin = "SET tidemark.pipeline_mode = atomic; BEGIN; SET LOCAL tidemark.request_id = '" + id + "';";
+    }
+
+    private WireClient connectAs(String userName) {
+        return WireClient.connect(cluster.getSqlPort(1), "user", userName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"guest", "analyst", "counter"})
+    void userWhoMayWriteNoTableNeitherUsesNorFencesAnId(String userName) {
+        try (WireClient session = connectAs(userName)) {
+            assertThat(session.runQuery(begin + "SET CONSTRAINTS ALL DEFERRED; COMMIT"))
+                    .contains("E(42501)");
+            session.runQuery("ROLLBACK;" + begin + "SAVEPOINT a; INSERT INTO missing VALUES (1)");
+            assertThat(session.runQuery("ROLLBACK TO a; COMMIT")).endsWith("E(42501) Z(I)");
+            assertThat(session.runQuery("SELECT * FROM tidemark.outcome('" + id + "')"))
+                    .contains("E(42501)");
+
+            assertThat(client.runQuery(begin + INCREMENT + "; COMMIT")).endsWith("C(UPDATE 1) C(COMMIT) Z(I)");
+            assertThat(session.runQuery(begin + "SELECT now(); COMMIT")).endsWith("C(SELECT 1) C(COMMIT) Z(I)");
+        }
+    }
+
+    @Test
+    void otherRoleOfOneLoginDoesNotGetTheResults() {
+        String request = begin
+                + "SET LOCAL ROLE %s; INSERT INTO exports (owner) VALUES (current_user) RETURNING owner; SET LOCAL ROLE guest; COMMIT";
+        try (WireClient session = connectAs("application")) {
+            String first = session.runQuery(request.formatted("north"));
+            assertThat(first).contains("D(north)").endsWith("C(COMMIT) Z(I)");
+            assertThat(session.runQuery(request.formatted("north"))).isEqualTo(first);
+            assertThat(session.runQuery(request.formatted("south"))).endsWith("C(SET) E(TM002) Z(E)");
+            for (String query : List.of("SELECT count(*) FROM exports", "SELECT now()", "SELECT missing")) {
+                assertThat(session.runQuery("ROLLBACK;" + begin + "SET LOCAL ROLE south;" + query))
+                        .endsWith("C(SET) E(TM002) Z(E)");
+                assertThat(client.runQuery("ROLLBACK;" + begin + query)).endsWith("C(SET) E(TM002) Z(E)");
+            }
+        }
+    }
+}
