@@ -187,7 +187,8 @@ public final class OutcomeReplay {
 
     /** Throws TM002 if the outcome shows that no statement had the user with {@code submitterHash}, who must not take it for its own. */
     public void checkSubmitter(int submitterHash) {
-        if (outcome.signature() instanceof OutcomeSignature signature
+        if (submitterHash != 0
+                && outcome.signature() instanceof OutcomeSignature signature
                 && !signature.submitterHashes().isEmpty()
                 && !signature.submitterHashes().contains(submitterHash)) {
             throw createMismatch();

@@ -79,16 +79,20 @@ record Operation(Kind kind, List<PlannedTransaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == PlannedTransaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column. */
+    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column, nor repeat every query. */
     boolean mayHaveUnrecordedResults() {
         boolean returnsRowsAfterSavepoint = false;
+        boolean hasWrite = false;
         for (Sql statement : getStatements()) {
             String text = statement.text();
             if (text.endsWith(SWEEP_RETURNING_CLAUSE)
                     || ALTERED_COLUMN_RETURNING.matcher(text).find()
+                    || (Statements.isQuery(statement)
+                            && (text.endsWith(" SKIP LOCKED") || (hasWrite && kind.isStepwise())))
                     || (returnsRowsAfterSavepoint && text.startsWith("ROLLBACK TO"))) {
                 return true;
             }
+            hasWrite |= !Statements.isQuery(statement);
             returnsRowsAfterSavepoint =
                     text.contains(" RETURNING ") || (returnsRowsAfterSavepoint && !text.startsWith("SAVEPOINT"));
         }

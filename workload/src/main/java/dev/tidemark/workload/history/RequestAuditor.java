@@ -225,7 +225,8 @@ final class RequestAuditor implements AutoCloseable {
             case Resubmissions.RESULTS_NOT_RETAINED ->
                 !request.commitTimestamps().isEmpty()
                         && (run.mayHaveExpired(request.servingTime())
-                                || request.submission().operation().mayHaveUnrecordedResults());
+                                || Resubmissions.mayLackResults(
+                                        request.submission().operation(), reply));
             default -> reply.error() != null && !reply.hasErrorClass(ErrorClass.PERMANENT);
         };
     }

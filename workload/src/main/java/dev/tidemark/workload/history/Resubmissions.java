@@ -38,21 +38,25 @@ final class Resubmissions {
     static boolean isValidError(Operation operation, Reply reply, long lastCommitTimestamp) {
         if (reply.getEnding().equals(RESULTS_NOT_RETAINED)) {
             boolean lostRace = operation.kind().isStepwise() && lastCommitTimestamp != Long.MIN_VALUE;
-            return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || operation.mayHaveUnrecordedResults());
+            return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || mayLackResults(operation, reply));
         }
         return !reply.hasErrorClass(ErrorClass.PERMANENT)
                 || (reply.hasDataError() && reply.commitTimestamp() < lastCommitTimestamp);
     }
 
-    /** Compares the recorded results. Queries after the last write, and those that are answered at once, run again. */
+    /** Returns whether {@code reply}, which is TM001, may replace a result. A read of the past fails after DDL or the history retention. */
+    static boolean mayLackResults(Operation operation, Reply reply) {
+        return operation.mayHaveUnrecordedResults()
+                || (operation.kind().isStepwise() && reply.describeReply().contains("this query cannot be repeated"));
+    }
+
+    /** Compares the results of the write transactions. Queries after the last of them run again. */
     static boolean hasSameResults(Operation operation, List<ClientResult> expected, List<ClientResult> actual) {
         List<Sql> recordedStatements = operation.transactions().subList(0, operation.getWriteCount()).stream()
                 .flatMap(transaction -> transaction.statements().stream())
                 .toList();
         return actual.size() == expected.size()
                 && IntStream.range(0, recordedStatements.size())
-                        .filter(index ->
-                                !(operation.kind().isStepwise() && Statements.isQuery(recordedStatements.get(index))))
                         .allMatch(index -> expected.get(index)
                                 .describeDifference(actual.get(index))
                                 .isEmpty());
