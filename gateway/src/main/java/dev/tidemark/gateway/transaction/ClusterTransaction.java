@@ -47,6 +47,9 @@ public final class ClusterTransaction implements Transaction {
     /** Whether a query has run before {@link #selectedId} was set, and may have seen the commit of that id. */
     private boolean hasQueryBeforeId;
 
+    /** Whether there was no snapshot before the last {@link #lookUpResubmission}, which precedes each query under an id. */
+    private boolean hasLookUpTakenSnapshot;
+
     public ClusterTransaction(TransactionState state) {
         this.state = state;
         snapshot = new TransactionSnapshot(state);
@@ -132,7 +135,7 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public Statement lockRows(Statement statement, @Nullable WriteOptions options, Cancellation cancellation) {
         state.setCancellation(cancellation);
-        boolean takesSnapshot = getReadTimestamp() == 0;
+        boolean takesSnapshot = getReadTimestamp() == 0 || (options == null && hasLookUpTakenSnapshot);
         // A write that returns its recorded result selects no rows.
         return options != null && selectWrites(options, cancellation) != liveWrites
                 ? statement
@@ -187,6 +190,7 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public @Nullable Resubmission lookUpResubmission(
             WriteOptions options, boolean needsSnapshot, Cancellation cancellation) {
+        hasLookUpTakenSnapshot = getReadTimestamp() == 0;
         return selectWrites(options, needsSnapshot, cancellation) instanceof Resubmission found ? found : null;
     }
 
@@ -198,6 +202,7 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public void recordLiveResult(long seed, int submitterHash, boolean isFromSnapshot) {
         hasAnsweredLiveStatement = true;
+        hasLookUpTakenSnapshot = false;
         if (!isFromSnapshot) {
             snapshot.getSteps().recordQuery(seed, submitterHash);
         }
