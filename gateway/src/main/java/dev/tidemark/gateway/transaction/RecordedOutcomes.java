@@ -293,7 +293,9 @@ final class RecordedOutcomes {
         for (int index = startIndex; index < boundary.endIndex(); index++) {
             LiveStatement statement = liveTransaction.getStatements().get(index);
             StatementOutput output = outputs.get(index);
-            if (statement.isDiscarded() || isOwnStage) {
+            if (isOwnStage && output != null && mayLackCorrections(outcome, statement, output)) {
+                results.add(replay.createUnavailable(output, "its result rows are not retained"));
+            } else if (statement.isDiscarded() || isOwnStage) {
                 results.add(CommittedResults.computeResult(() -> Results.takeResult(statement, output)));
             } else if (output == null) {
                 results.add(new ResubmittedQueries(state, outcome)
@@ -306,6 +308,18 @@ final class RecordedOutcomes {
             }
         }
         return results;
+    }
+
+    /** The sequencer's corrections to the rows of a permanent id expire before its outcome, which then looks like that of a commit without any. */
+    private boolean mayLackCorrections(Outcome outcome, LiveStatement statement, StatementOutput output) {
+        return outcome.id().isPermanent()
+                && statement.returnsRows()
+                && output.rows().isEmpty()
+                && !output.hasAllRows()
+                && outcome.timestamp()
+                        < CommittedResults.computeResult(state::refreshSnapshot)
+                                .outcomeHorizon()
+                                .expiryTimestamp();
     }
 
     private OutcomeSignature.@Nullable Interaction findInteraction(TransactionId id) {

@@ -3,11 +3,15 @@ package dev.tidemark.gateway.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
+import dev.tidemark.commit.protocol.SequencerProtocol;
+import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.StatementResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -190,6 +194,27 @@ class CommitScenarioTest {
             assertThat(client.executeWrite(update).statistics().scannedRowCount())
                     .isEqualTo(200);
             assertThat(client.commitInteractively(transaction).error()).isNull();
+        });
+    }
+
+    /** The rows exceed what an outcome retains, so it holds only the sequencer's corrections to them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stagedWriteReturnsItsRowsOnlyWhileTheirCorrectionsAreRetained(boolean hasExpired) {
+        loadHolds();
+        cluster.loseNextResponse(timestamp -> cluster.call(
+                SequencerProtocol.SUBMIT,
+                new SequencerRequest.Propose(
+                        new ControlRecord.RetentionAdvanced(0, 0, hasExpired ? timestamp + 1 : 0, 0)),
+                0));
+        runToCompletion(() -> {
+            StatementResult result = client.executeWrite(
+                            "DELETE FROM holds WHERE account_id = 0 RETURNING repeat(id::text, 2000)", REQUEST_ID)
+                    .results()
+                    .getFirst();
+            assertThat(result.rowCount()).isEqualTo(200);
+            assertThat(result.unavailableError() != null).isEqualTo(hasExpired);
+            result.rows().close();
         });
     }
 

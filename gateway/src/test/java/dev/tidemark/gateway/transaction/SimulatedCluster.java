@@ -50,6 +50,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -77,6 +78,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private ReservationInvariant reservationInvariant;
     private double faultProbability;
     private long workerDelayNanos;
+    private LongFunction<CompletableFuture<?>> lostResponseAction;
     private final Set<Bytes> leasedKeys = new HashSet<>();
     private long wallOffsetMicros = 1_000_000_000;
     private long tickCount;
@@ -152,6 +154,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     void setCommitListener(Consumer<CommitRequest> listener) {
         commitListener = listener;
+    }
+
+    /** Loses the response to the next commit request, which must commit, after {@code action} has run with its timestamp. */
+    void loseNextResponse(LongFunction<CompletableFuture<?>> action) {
+        lostResponseAction = action;
     }
 
     void setShortPageProbability(double probability) {
@@ -372,6 +379,14 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             orderSubmissions();
         } else if (queuedSubmissions.size() == 1) {
             platform.schedule(platform.drawDelayNanos(RUN_DELAY_NANOS), this::orderSubmissions);
+        }
+        if (request instanceof CommitRequest
+                && lostResponseAction instanceof LongFunction<CompletableFuture<?>> action) {
+            lostResponseAction = null;
+            return submission
+                    .getRecipient()
+                    .thenCompose(response -> action.apply(((SequencerResponse.Committed) response).lastTimestamp()))
+                    .thenApply(_ -> new SequencerResponse.Indeterminate());
         }
         return submission.getRecipient();
     }
