@@ -209,16 +209,20 @@ public final class OutcomeReplay {
 
     /**
      * Returns a timestamp whose tables are those under which the commit has validated the next query, or 0 if there is none. That is
-     * the one before the commit until the first write, and that of the commit after the last. Two transactions may share a stage's timestamp.
+     * the one before the commit until the first write, and that of the commit after the last.
+     *
+     * @param mayHaveFollower whether a later transaction may have committed in the same round, which shares the timestamp of a stage
      */
-    public long findQueryTimestamp() {
+    public long findQueryTimestamp(boolean mayHaveFollower) {
         if (maySeeUndoneWrites()) {
             return 0;
         }
         if (outcome.outputs().subList(0, outputIndex).stream().allMatch(StatementOutput::isQuery)) {
             return outcome.timestamp() - 1;
         }
-        return findNextWriteIndex() == outcome.outputs().size() && outcome.stageId() == 0 ? outcome.timestamp() : 0;
+        return findNextWriteIndex() == outcome.outputs().size() && (outcome.stageId() == 0 || !mayHaveFollower)
+                ? outcome.timestamp()
+                : 0;
     }
 
     private boolean maySeeUndoneWrites() {

@@ -35,6 +35,9 @@ public final class ClusterTransaction implements Transaction {
     private final LiveWrites liveWrites;
     private Writes writes;
 
+    /** That of the last selection. */
+    private WriteOptions.Mode mode = WriteOptions.Mode.SPLIT_PIPELINE;
+
     /** The id for which {@link #writes} was selected. */
     private TransactionId.@Nullable Request selectedId;
 
@@ -65,6 +68,7 @@ public final class ClusterTransaction implements Transaction {
     /** The id can change only while there is no write, as when ROLLBACK TO SAVEPOINT has undone its assignment. */
     private Writes selectWrites(WriteOptions options, boolean needsSnapshot, Cancellation cancellation) {
         state.setCancellation(cancellation);
+        mode = options.mode();
         if (isSelectedForOtherId(options.requestId())) {
             writes = liveWrites;
             selectedId = null;
@@ -113,7 +117,7 @@ public final class ClusterTransaction implements Transaction {
         OutcomeReplay replay = new OutcomeReplay(outcome, clusterSnapshot.outcomeHorizon());
         replay.expectEarlierWrites(
                 unorderedWrites.stream().filter(UndoneWrite::isOfEarlierBlock).count());
-        return new ReplayedWrites(state, replay, hasQueryBeforeId);
+        return new ReplayedWrites(state, replay, mode, hasQueryBeforeId);
     }
 
     @Override

@@ -280,7 +280,7 @@ final class RecordedOutcomes {
             if (output != null) {
                 outputs.put(index, output);
             } else {
-                queryTimestamps.put(index, replay.findQueryTimestamp());
+                queryTimestamps.put(index, replay.findQueryTimestamp(!boundary.commitPoint()));
             }
         });
         replay.checkComplete();

@@ -19,11 +19,13 @@ import java.util.List;
 final class ReplayedWrites implements Writes, Resubmission {
     private final TransactionState state;
     private final OutcomeReplay replay;
+    private final WriteOptions.Mode mode;
     private final boolean hasQueryBeforeId;
     private int writeCount;
 
     /** With {@code hasQueryBeforeId}, the client has a result that is not its first one, so no write may confirm it. */
-    ReplayedWrites(TransactionState state, OutcomeReplay replay, boolean hasQueryBeforeId) {
+    ReplayedWrites(TransactionState state, OutcomeReplay replay, WriteOptions.Mode mode, boolean hasQueryBeforeId) {
+        this.mode = mode;
         this.hasQueryBeforeId = hasQueryBeforeId;
         this.state = state;
         this.replay = replay;
@@ -70,7 +72,8 @@ final class ReplayedWrites implements Writes, Resubmission {
     }
 
     private StatementResult repeatQuery(Statement query) {
-        return new ResubmittedQueries(state, replay.getOutcome()).repeatQuery(query, replay.findQueryTimestamp());
+        return new ResubmittedQueries(state, replay.getOutcome())
+                .repeatQuery(query, replay.findQueryTimestamp(mode == WriteOptions.Mode.SPLIT_PIPELINE));
     }
 
     @Override

@@ -385,7 +385,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             lostResponseAction = null;
             return submission
                     .getRecipient()
-                    .thenCompose(response -> action.apply(((SequencerResponse.Committed) response).lastTimestamp()))
+                    .thenComposeAsync(
+                            response -> action.apply(((SequencerResponse.Committed) response).lastTimestamp()),
+                            platform::runInBackground)
                     .thenApply(_ -> new SequencerResponse.Indeterminate());
         }
         return submission.getRecipient();

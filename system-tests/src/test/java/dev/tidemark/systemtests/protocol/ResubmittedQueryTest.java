@@ -150,6 +150,14 @@ class ResubmittedQueryTest extends ProtocolFixture {
     }
 
     @Test
+    void queryAfterLargeWriteReturnsItsFirstResult() {
+        List<String> block = List.of("INSERT INTO t SELECT generate_series(1, 20000), 1", "SELECT sum(v) FROM t");
+        List<String> first = commitBlock(block);
+        observer.runQuery(INCREMENT);
+        assertThat(submitBlock(observer, block)).isEqualTo(first);
+    }
+
+    @Test
     void queryUnderFencedIdRuns() {
         observer.runQuery("SELECT * FROM tidemark.outcome('" + id + "')");
         assertThat(submitBlock(client, List.of(QUERY, INCREMENT)))

@@ -79,19 +79,22 @@ record Operation(Kind kind, List<PlannedTransaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == PlannedTransaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column, nor repeat every query. */
+    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column, nor repeat a claim or a query between writes. */
     boolean mayHaveUnrecordedResults() {
         boolean returnsRowsAfterSavepoint = false;
         boolean hasWrite = false;
+        boolean hasQueryAfterWrite = false;
         for (Sql statement : getStatements()) {
             String text = statement.text();
             if (text.endsWith(SWEEP_RETURNING_CLAUSE)
                     || ALTERED_COLUMN_RETURNING.matcher(text).find()
                     || (Statements.isQuery(statement)
-                            && (text.endsWith(" SKIP LOCKED") || (hasWrite && kind.isStepwise())))
+                            ? text.endsWith(" SKIP LOCKED")
+                            : hasQueryAfterWrite && kind.isStepwise())
                     || (returnsRowsAfterSavepoint && text.startsWith("ROLLBACK TO"))) {
                 return true;
             }
+            hasQueryAfterWrite |= hasWrite && Statements.isQuery(statement);
             hasWrite |= !Statements.isQuery(statement);
             returnsRowsAfterSavepoint =
                     text.contains(" RETURNING ") || (returnsRowsAfterSavepoint && !text.startsWith("SAVEPOINT"));
