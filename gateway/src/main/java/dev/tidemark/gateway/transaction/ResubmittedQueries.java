@@ -40,7 +40,7 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
             if (plan.readsTables() && (readTimestamp == 0 || query.readPosition() != null)) {
                 return createUnavailable("the state that this query saw between its writes is not retained");
             }
-            if (readsDefinitions(query, plan) && mayHaveChangedDefinitions(catalog)) {
+            if (maySeeLaterDefinitions(query, plan, catalog)) {
                 return createUnavailable("the definitions that this query saw are not retained");
             }
             if (readTimestamp == 0) {
@@ -77,17 +77,22 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
         }
     }
 
-    private static boolean readsDefinitions(Statement query, ExecutablePlan plan) {
-        return query.looksUpRelations()
-                || Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance);
-    }
-
-    /** The system catalogs have no past. DDL either retires a name, or leaves an outcome with no output or with one of no rows. */
-    private boolean mayHaveChangedDefinitions(Catalog catalog) {
+    /**
+     * Returns whether {@code query} could see definitions that it did not see first. No commit validates a read of system views, and drivers send
+     * them on each new connection, so only the DDL of the request itself counts for those.
+     */
+    private boolean maySeeLaterDefinitions(Statement query, ExecutablePlan plan, Catalog catalog) {
+        boolean looksUpRelations = query.looksUpRelations();
+        if (!looksUpRelations && !Plans.containsNode(plan.getPlan().source(), Plan.SystemScan.class::isInstance)) {
+            return false;
+        }
+        // DDL either retires a name, or leaves an outcome with no output or with one of no rows.
         List<StatementOutput> outputs = outcome.outputs();
         return outputs.isEmpty()
                 || outputs.stream().anyMatch(output -> !output.isQuery() && output.rowCount() == 0)
-                || catalog.retiredNames().values().stream().anyMatch(timestamp -> timestamp >= outcome.timestamp());
+                || catalog.retiredNames().values().stream()
+                        .anyMatch(timestamp -> timestamp == outcome.timestamp()
+                                || (looksUpRelations && timestamp > outcome.timestamp()));
     }
 
     private StatementResult createUnavailable(String reason) {
