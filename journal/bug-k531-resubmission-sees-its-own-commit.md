@@ -22,7 +22,8 @@ after the last. Whatever those states do not determine gets TM001. System catalo
 - A submission that has answered a query records its identity in the outcome, and gets TM001 if another one commits. So does a `setval` with computed arguments.
 - A write that a rolled-back block and the commit both contain, with different row counts, gets TM001 unless ROLLBACK is next in its pipeline. The messages of a whole and of a partial resubmission are equal up to there, so no rule can answer both.
 
-**Cost for requests that are not resubmitted.** COST
+**Cost for requests that are not resubmitted.** A request without a query has none. A block whose writes are answered before COMMIT does the same look-up as before, only earlier.
+Any other transaction with a query under an id does one more read by key, as does a lock that moves the snapshot. `nextval` or `now()` before the first table adds one request to the leader and one read.
 
 **Limit.** If another request reuses an id and waits for the result of an unrepeatable first query, it gets TM001, because no digest covers queries.
 
