@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.pipeline;
 
-import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -11,7 +10,6 @@ import dev.tidemark.gateway.settings.TransactionPosition;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
-import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.gateway.transaction.WriteOptions;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Severity;
@@ -61,6 +59,7 @@ public final class TransactionMachine {
     private final StatementRunner runner;
     private final DeferredError deferredError;
     private final UnorderedWrites unorderedWrites;
+    private final RequestErrors requestErrors;
     private final PipelineHistory history = new PipelineHistory();
     private final Savepoints savepoints = new Savepoints();
     /** The names that {@link #savepoints} will have after the success actions of the queue, while it has any. */
@@ -72,9 +71,6 @@ public final class TransactionMachine {
     private boolean atomic;
 
     private boolean hasReadInBlock;
-    private boolean sessionFenced;
-    private @Nullable SqlError definitionError;
-    private boolean hasFailedInCommittedTransaction;
 
     private enum State {
         SPLIT('I'),
@@ -96,6 +92,16 @@ public final class TransactionMachine {
         this.queue = new StatementQueue(resources.writer().getOutput(), resources.memory(), deferredError);
         this.unorderedWrites = new UnorderedWrites(settings);
         this.runner = new StatementRunner(resources, queue, history, deferredError, unorderedWrites, savepoints);
+        this.requestErrors = new RequestErrors(this, resources, runner, history, deferredError);
+    }
+
+    public RequestErrors getRequestErrors() {
+        return requestErrors;
+    }
+
+    /** Returns whether the session is in neither a block nor an atomic pipeline. */
+    boolean isSplitPipeline() {
+        return state == State.SPLIT;
     }
 
     /** Returns the transaction status of ReadyForQuery. */
@@ -109,11 +115,6 @@ public final class TransactionMachine {
 
     public boolean isFailed() {
         return state == State.FAILED;
-    }
-
-    /** Returns whether a commit has failed because a look-up has fenced the session. */
-    public boolean isSessionFenced() {
-        return sessionFenced;
     }
 
     public TransactionPosition getPosition() {
@@ -196,67 +197,6 @@ public final class TransactionMachine {
         receiver.receiveResult(result, null);
     }
 
-    /**
-     * Returns whether the current statement may run, although another execution of it would have another result. Otherwise its request
-     * id has committed, and TM001 is deferred. In split mode, the queue must be answered.
-     *
-     * @param mayDefer false if later transactions must not run without the statement, so that the error is thrown
-     */
-    public boolean tryBeginUnrepeatable(long seed, boolean mayDefer) {
-        if (settings.peekRequestId() == null) {
-            return true;
-        }
-        SqlError unavailable = findResubmissionError(OutcomeErrors.VALUES_NOT_RETAINED);
-        if (unavailable == null) {
-            runner.getTransaction().recordUnrepeatableResult(seed);
-            return true;
-        }
-        flushResults();
-        if (!mayDefer) {
-            throw describeSkippedRest(unavailable, getPosition().hasUncommittedWrite())
-                    .toException();
-        }
-        runner.reportUnavailableQuery(StatementResult.createUnavailable(0, unavailable));
-        return false;
-    }
-
-    /** Notes that the definitions make the current statement, which is no write, fail with {@code error}. Its own request may have changed them. */
-    public void recordDefinitionError(SqlError error) {
-        definitionError = error;
-    }
-
-    /** Returns TM001 instead of the {@link #definitionError} if the request id has committed. */
-    private SqlError explainDefinitionError(SqlError error) {
-        boolean isSuspect = error.equals(definitionError) && !error.state().isRetryable();
-        definitionError = null;
-        if (!isSuspect || settings.peekRequestId() == null) {
-            return error;
-        }
-        try {
-            SqlError unavailable = findResubmissionError("this statement cannot be repeated: " + error.message());
-            return unavailable == null ? error : describeSkippedRest(unavailable, false);
-        } catch (SqlException lookUpFailure) {
-            return lookUpFailure.getError();
-        }
-    }
-
-    private @Nullable SqlError findResubmissionError(String reason) {
-        Resubmission resubmission = runner.getTransaction().lookUpForQuery(runner.createWriteOptions(getMode()), false);
-        if (resubmission == null) {
-            return null;
-        }
-        resubmission.checkSubmitter(resources.getSubmitter().computeHash());
-        return resubmission.createUnavailableError(reason);
-    }
-
-    /** In split mode TM001 would claim too much if the writes of the id are still to come, or if the statement {@code mayCommitLater} than the id. */
-    private SqlError describeSkippedRest(SqlError unavailable, boolean mayCommitLater) {
-        return state == State.SPLIT
-                        && (mayCommitLater || settings.getRequestScope().isIdPending())
-                ? OutcomeErrors.createRestSkipped(unavailable)
-                : unavailable;
-    }
-
     /** Answers the queue, and returns the state after it. Only a split pipeline commits while its portals stay open. */
     public BoundSnapshot bindSnapshot() {
         flushResults();
@@ -321,7 +261,7 @@ public final class TransactionMachine {
         runner.bufferQueue(getMode());
     }
 
-    private WriteOptions.Mode getMode() {
+    WriteOptions.Mode getMode() {
         return atomic
                 ? WriteOptions.Mode.ATOMIC
                 : state == State.SPLIT ? WriteOptions.Mode.SPLIT_PIPELINE : WriteOptions.Mode.SPLIT_BLOCK;
@@ -334,41 +274,7 @@ public final class TransactionMachine {
         } else {
             commitTransaction(Ending.IMPLICIT_COMMIT);
         }
-        throwDeferredError(false);
-    }
-
-    /** Returns whether responses are being discarded until {@link #throwDeferredError} reports why. */
-    public boolean hasDeferredError() {
-        return deferredError.isPresent();
-    }
-
-    /**
-     * Throws the {@link DeferredError}, if there is one, because the client needs a response now. The queue must be answered.
-     *
-     * @param skipsStatement whether the current statement does not run because of that
-     */
-    public void throwDeferredError(boolean skipsStatement) {
-        SqlError error = deferredError.getError();
-        if (error != null) {
-            // After only a query, the writes of the request are still to come.
-            boolean isIncomplete = getPosition().hasUncommittedWrite()
-                    ? !runner.isTransactionResubmitted()
-                    : state == State.SPLIT && settings.peekRequestId() != null && !history.hasCommit();
-            throw (!isInCommittedTransaction() && (skipsStatement || isIncomplete)
-                            ? OutcomeErrors.createRestSkipped(error)
-                            : error)
-                    .toException();
-        }
-    }
-
-    /** Returns whether all statements up to the next COMMIT, or the end of an atomic pipeline, belong to a transaction that has committed. */
-    private boolean isInCommittedTransaction() {
-        return state != State.SPLIT && runner.isTransactionResubmitted();
-    }
-
-    /** Returns what {@link #isInCommittedTransaction} was at the last error. */
-    public boolean hasFailedInCommittedTransaction() {
-        return hasFailedInCommittedTransaction;
+        requestErrors.throwDeferredError(false);
     }
 
     /** Forgets the pipeline, once it has been answered. */
@@ -603,28 +509,7 @@ public final class TransactionMachine {
         } catch (SqlException earlier) {
             firstError = earlier.getError();
         }
-        firstError = explainDefinitionError(firstError);
-        SqlError deferred = deferredError.getError();
-        if (deferred != null && runner.isTransactionUnanswered()) {
-            runner.getTransaction().fail(deferred);
-        }
-        deferredError.finish();
-        hasFailedInCommittedTransaction = isInCommittedTransaction();
-        if (deferred != null && !OutcomeErrors.describesOutcome(firstError)) {
-            // The client takes the error for that of the committed statement, whose result was the first to be
-            // discarded.
-            firstError =
-                    hasFailedInCommittedTransaction ? deferred : OutcomeErrors.createRestFailed(deferred, firstError);
-        }
-        sessionFenced |= firstError.state() == SqlState.REQUEST_FENCED && settings.peekRequestId() == null;
-        if (firstError.state() == SqlState.REQUEST_FENCED
-                && !sessionFenced
-                && (history.hasCommit() || settings.hasCommittedRequest())) {
-            // The code of a fence would tell a driver that nothing was written under the id.
-            firstError = OutcomeErrors.createRestFenced(firstError);
-        }
-        SqlError annotated =
-                firstError.equals(deferred) && !isInTransactionBlock() ? firstError : history.annotateError(firstError);
+        SqlError annotated = requestErrors.convertError(firstError);
         if (!isInTransactionBlock()) {
             rollBackTransaction();
             settings.getRequestScope().failPipeline(annotated.equals(MessageWriter.RESULT_TYPE_CHANGED));

@@ -73,7 +73,7 @@ public final class ReplicationCommands {
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
         machine.flushResults();
-        machine.throwDeferredError(true);
+        machine.getRequestErrors().throwDeferredError(true);
         activity.beginStatement(text);
         resources.coordinator().refreshCatalog(activity.getCancellation());
         accessCheck.run();

@@ -175,7 +175,7 @@ final class Session implements AutoCloseable {
         }
         if (isFlushPending) {
             machine.flushResults();
-            machine.throwDeferredError(false);
+            machine.getRequestErrors().throwDeferredError(false);
         }
         machine.commitReadDependentWrites();
         activity.stopTimer();
@@ -236,7 +236,7 @@ final class Session implements AutoCloseable {
             case Signal.SYNC -> endPipeline();
             case Signal.FLUSH -> {
                 machine.flushResults();
-                isFlushPending = machine.hasDeferredError();
+                isFlushPending = machine.getRequestErrors().hasDeferredError();
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();
@@ -267,7 +267,7 @@ final class Session implements AutoCloseable {
         if (unavailableError == null) {
             return;
         }
-        if (skipped.hasLaterTransaction(machine.hasFailedInCommittedTransaction())) {
+        if (skipped.hasLaterTransaction(machine.getRequestErrors().hasFailedInCommittedTransaction())) {
             writeError(OutcomeErrors.createRestSkipped(unavailableError));
             unavailableError = null;
         } else if (isUnavailableErrorHeld) {
@@ -292,7 +292,7 @@ final class Session implements AutoCloseable {
         // A pool would keep a fenced session, and fail the writes of all its clients.
         if (activity.isTerminatedWith(error.state())
                 || activity.isTerminatedWith(failure.state())
-                || machine.isSessionFenced()) {
+                || machine.getRequestErrors().isSessionFenced()) {
             throw new ConnectionClosedException(error);
         }
         // The error may describe a catalog without the session's user.

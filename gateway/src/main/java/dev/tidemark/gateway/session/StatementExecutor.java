@@ -183,7 +183,8 @@ final class StatementExecutor {
         }
         StatementContext context = contexts.createContext(portal, startMicros, drawSeed());
         if (isUnrepeatable(compiled)
-                && !machine.tryBeginUnrepeatable(context.seed(), UnrepeatableQueries.maySkip(compiled))) {
+                && !machine.getRequestErrors()
+                        .tryBeginUnrepeatable(context.seed(), UnrepeatableQueries.maySkip(compiled))) {
             resources.sequences().discardValues();
             results.sendRows(portal, List.of(), maxRowCount, getZone());
             return;
@@ -234,7 +235,7 @@ final class StatementExecutor {
 
     private void executeSessionCalls(
             Portal portal, Action.Query query, StatementContext context, int maxRowCount, Position position) {
-        machine.throwDeferredError(true);
+        machine.getRequestErrors().throwDeferredError(true);
         List<Row> inputs = new ArrayList<>(1);
         if (portal.getPlan().localQuery() instanceof LocalQuery local) {
             inputs.add(local.evaluateRow(context, (_, current) -> current));
@@ -247,7 +248,7 @@ final class StatementExecutor {
                     (result, _) -> inputs.addAll(SessionFunctionCalls.collectRows(
                             result.rows(), resources.work().getResultMemory())));
             machine.flushResults();
-            machine.throwDeferredError(true);
+            machine.getRequestErrors().throwDeferredError(true);
         }
         // The query may have been planned again.
         List<Expression> outputs =
@@ -368,7 +369,7 @@ final class StatementExecutor {
     private void executeCopyIn(
             Portal portal, Action.CopyIn copy, StatementContext context, Position position, ResultReceiver receiver) {
         machine.flushResults();
-        machine.throwDeferredError(true);
+        machine.getRequestErrors().throwDeferredError(true);
         CopyReader format = CopyReader.create(
                 copy.options(),
                 copy.tableName(),
@@ -406,7 +407,7 @@ final class StatementExecutor {
     private StatementResult openSubscription(
             CompiledStatement compiled, Action.Subscribe subscribe, StatementContext context) {
         machine.flushResults();
-        machine.throwDeferredError(true);
+        machine.getRequestErrors().throwDeferredError(true);
         Long startTimestamp = evaluateTimestamp(subscribe.asOf(), context);
         if (subscribe.slotName() != null) {
             SlotClient.checkPrivilege(access.refreshUser());

@@ -277,7 +277,7 @@ final class StatementPreparer {
             machine.recordUnqueuedWrite(
                     StatementDigests.computeTextDigest(resources.getSubmitter(), textHash), failure.getError());
         } else if (parsed.kind() != StatementKind.SESSION) {
-            machine.recordDefinitionError(failure.getError());
+            machine.getRequestErrors().recordDefinitionError(failure.getError());
         }
     }
 
@@ -335,7 +335,7 @@ final class StatementPreparer {
         try {
             RelationChecks.checkRelations(catalog, command);
         } catch (SqlException e) {
-            machine.recordDefinitionError(e.getError());
+            machine.getRequestErrors().recordDefinitionError(e.getError());
             throw e;
         }
         if (command.kind() == null) {
