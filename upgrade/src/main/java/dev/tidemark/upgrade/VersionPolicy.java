@@ -29,6 +29,6 @@ final class VersionPolicy {
     private static boolean isRemoved(Topology.Node node, ClusterReport report) {
         return node.roles().isEmpty()
                 && report.topology().listPartitions(node.id()).isEmpty()
-                && !report.logReplicas().contains(node.address());
+                && !report.isLogReplica(node.id());
     }
 }

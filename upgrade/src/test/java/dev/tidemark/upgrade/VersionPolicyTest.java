@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +54,19 @@ class VersionPolicyTest {
                 null);
 
         assertThat(VersionPolicy.computeTarget(OWN_VERSIONS, report)).isEqualTo(expectedVersion);
+    }
+
+    @Test
+    void drainedNodeHoldsNothingBackOnceItsAddressIsReused() {
+        NodeAddress address = new NodeAddress("127.0.0.1", 4);
+        Topology.Node successor = new Topology.Node(5, address, Set.of(Topology.Role.LOG));
+        Topology topology =
+                new Topology(1, Map.of(4, new Topology.Node(4, address, Set.of()), 5, successor), List.of());
+        Map<Integer, NodeReport> nodes = Map.of(5, createReport(successor, 7, 0));
+        ClusterReport report = new ClusterReport(
+                topology, List.of(address), nodes, 0, true, List.of(), FaultTolerance.NONE, 5, "", null);
+
+        assertThat(VersionPolicy.computeTarget(OWN_VERSIONS, report)).isEqualTo(7);
     }
 
     private static NodeReport createReport(Topology.Node node, int maxVersion, long ageMillis) {

@@ -26,6 +26,15 @@ public record ClusterReport(
         int clusterVersion,
         String logId,
         @Nullable ArchiveStatus archive) {
+    /** Returns whether the node is a member of the Raft group. Another node may have taken the address of a drained one. */
+    public boolean isLogReplica(int nodeId) {
+        return topology.nodes().get(nodeId) instanceof Topology.Node node
+                && logReplicas.contains(node.address())
+                && topology.listNodes(Topology.Role.LOG).stream()
+                        .noneMatch(
+                                other -> other.id() != nodeId && other.address().equals(node.address()));
+    }
+
     /** The last heartbeat of a node and its age. */
     public record NodeReport(Heartbeat heartbeat, long ageMillis) {
         static final long LIVENESS_TIMEOUT_MILLIS = 2_000;

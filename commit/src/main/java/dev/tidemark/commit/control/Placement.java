@@ -1,10 +1,12 @@
 package dev.tidemark.commit.control;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.disk.DiskPolicy;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Node;
 import dev.tidemark.commit.format.Topology.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,8 +71,8 @@ final class Placement {
     List<List<Integer>> computeNext(Redundancy required) {
         for (int partition = 0; partition < replicas.size(); partition++) {
             List<Integer> hosts = replicas.get(partition);
-            List<Integer> target = plan.targets().get(partition);
-            if (isTargetDurable(partition)) {
+            List<Integer> target = selectReachableTarget(partition);
+            if (isTargetDurable(partition, target)) {
                 hosts.removeIf(nodeId ->
                         !target.contains(nodeId) && !isNeededForZone(topology.getNode(nodeId), target, required));
             } else if (!hasServingHost(partition)) {
@@ -82,7 +84,7 @@ final class Placement {
         }
         if (isSettled()) {
             IntStream.range(0, replicas.size())
-                    .filter(partition -> !listMissingHosts(partition).isEmpty())
+                    .filter(this::canMove)
                     .findFirst()
                     .ifPresent(this::addPlannedHosts);
         }
@@ -126,8 +128,36 @@ final class Placement {
                 .formatted(zone, workerIds);
     }
 
-    private boolean isTargetDurable(int partition) {
+    /**
+     * Returns the planned hosts, with current ones in place of those that have no space for a copy. Moving a partition only in part frees
+     * the space that the other moves need.
+     */
+    private List<Integer> selectReachableTarget(int partition) {
         List<Integer> target = plan.targets().get(partition);
+        List<Integer> hosts = replicas.get(partition);
+        List<Integer> reachable = target.stream()
+                .filter(nodeId -> hosts.contains(nodeId) || hasSpaceForCopy(nodeId))
+                .toList();
+        if (reachable.size() == target.size()) {
+            return target;
+        }
+        List<Integer> completed = plan.spread()
+                .selectWorkers(Iterables.concat(
+                        reachable,
+                        hosts.stream()
+                                .sorted(Comparator.comparingLong(this::countReplicas))
+                                .toList()));
+        return completed.size() == target.size() ? completed : target;
+    }
+
+    private boolean canMove(int partition) {
+        List<Integer> addedHosts = selectReachableTarget(partition).stream()
+                .filter(nodeId -> !replicas.get(partition).contains(nodeId))
+                .toList();
+        return !addedHosts.isEmpty() && addedHosts.stream().allMatch(this::hasSpaceForCopy);
+    }
+
+    private boolean isTargetDurable(int partition, List<Integer> target) {
         return target.size() == replicationFactor
                 && replicas.get(partition).containsAll(target)
                 && target.stream()
@@ -157,9 +187,11 @@ final class Placement {
 
     /** A copy that took a worker below its watermark would make the cluster refuse writes. */
     private boolean hasSpaceForCopy(int nodeId) {
-        return disks.hasCapacity(
-                nodeId,
-                replicas.stream().filter(hosts -> hosts.contains(nodeId)).count() + 1.0);
+        return disks.hasCapacity(nodeId, countReplicas(nodeId) + 1.0);
+    }
+
+    private long countReplicas(int nodeId) {
+        return replicas.stream().filter(hosts -> hosts.contains(nodeId)).count();
     }
 
     private List<Integer> listMissingHosts(int partition) {

@@ -6,17 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.disk.TestDisks;
 import dev.tidemark.commit.disk.WorkerUsage;
+import dev.tidemark.commit.format.Topology.Role;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the controller against workers whose free space follows from the partitions that they host. */
 class DiskControlTest {
     private static final long DISK_BYTES = 100 * GIB;
+    private static final long FULL_DISK_FREE_BYTES = 4 * GIB;
     private static final Duration SETTLING_TIME = Duration.ofSeconds(60);
 
     private final Map<Integer, Long> foreignBytesByNodeId = new HashMap<>();
@@ -132,6 +138,32 @@ class DiskControlTest {
         cluster.runFor(SETTLING_TIME);
 
         assertThat(cluster.listPartitionCounts().getLast()).isZero();
+    }
+
+    /** No earlier worker has space for another partition. The new number of workers forms groups, which needs copies between those too. */
+    @ParameterizedTest
+    @CsvSource({"4, 2, 1", "5, 1, 1", "7, 2, 1", "8, 1, 1", "10, 2, 1", "11, 1, 1", "7, 2, 3", "10, 2, 3"})
+    void addedWorkersGetTheirShareFromFullOnes(int workerCount, int addedCount, int zoneCount) {
+        startCluster(new SimulatedController(
+                IntStream.range(0, workerCount)
+                        .mapToObj(index -> "zone" + index % zoneCount)
+                        .toList(),
+                3));
+        for (int id = 1; id <= workerCount; id++) {
+            long storedBytes = cluster.getState().topology().listPartitions(id).size() * partitionBytes;
+            foreignBytesByNodeId.put(id, DISK_BYTES - storedBytes - FULL_DISK_FREE_BYTES);
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+
+        for (int index = workerCount; index < workerCount + addedCount; index++) {
+            cluster.addNode(Set.of(Role.WORKER)).setZone("zone" + index % zoneCount);
+        }
+        cluster.runFor(SETTLING_TIME.multipliedBy(2));
+
+        List<Integer> counts = cluster.listPartitionCounts();
+        assertThat(Collections.max(counts) - Collections.min(counts))
+                .as("the spread of %s", counts)
+                .isLessThanOrEqualTo(1);
     }
 
     @Test

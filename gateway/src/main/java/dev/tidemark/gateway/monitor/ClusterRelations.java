@@ -70,7 +70,7 @@ public final class ClusterRelations {
                                     .collect(Collectors.joining(",")),
                             status != null && status.isLive(),
                             status == null ? null : status.ageMillis(),
-                            report.logReplicas().contains(node.address()),
+                            report.isLogReplica(node.id()),
                             node.address().equals(leader.findLeader()),
                             (long) report.topology().listPartitions(node.id()).size());
                 })

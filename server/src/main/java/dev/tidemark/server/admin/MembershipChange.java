@@ -70,7 +70,7 @@ public final class MembershipChange {
     public void drainNode(int nodeId) {
         client.assignRoles(nodeId, Set.of());
         followNode(
-                nodeId, report -> report.topology().listPartitions(nodeId).isEmpty() && !isLogReplica(report, nodeId));
+                nodeId, report -> report.topology().listPartitions(nodeId).isEmpty() && !report.isLogReplica(nodeId));
     }
 
     private void followNode(int nodeId, Predicate<ClusterReport> isFinished) {
@@ -80,7 +80,7 @@ public final class MembershipChange {
                             .formatted(
                                     nodeId,
                                     report.topology().listPartitions(nodeId).size(),
-                                    isLogReplica(report, nodeId) ? "a" : "no",
+                                    report.isLogReplica(nodeId) ? "a" : "no",
                                     describeReplicas(report))
                     + report.waitReasons().stream()
                             .map("\n  waiting: %s"::formatted)
@@ -107,15 +107,5 @@ public final class MembershipChange {
                 .filter(PartitionStatus::isServing)
                 .count();
         return "%d of %d partition replicas serve".formatted(servingCount, replicaCount);
-    }
-
-    static boolean isLogReplica(ClusterReport report, int nodeId) {
-        Topology.Node node = report.topology().nodes().get(nodeId);
-        // Another node may have taken the address of a drained one.
-        return node != null
-                && report.logReplicas().contains(node.address())
-                && report.topology().listNodes(Role.LOG).stream()
-                        .noneMatch(
-                                other -> other.id() != nodeId && other.address().equals(node.address()));
     }
 }

@@ -33,7 +33,7 @@ class ReusedAddressTest {
         ClusterReport report = new ClusterReport(
                 topology, List.of(ADDRESS), Map.of(), 0, true, List.of(), FaultTolerance.NONE, 0, "", null);
 
-        assertThat(MembershipChange.isLogReplica(report, 4)).isFalse();
-        assertThat(MembershipChange.isLogReplica(report, 5)).isTrue();
+        assertThat(report.isLogReplica(4)).isFalse();
+        assertThat(report.isLogReplica(5)).isTrue();
     }
 }
