@@ -109,8 +109,11 @@ final class IndexedChanges {
 
     /** Returns, once each, at least the changes whose old or new row satisfies {@code selection}. */
     Collection<RowChange> selectCandidates(KeyCondition selection) {
-        KeyCondition condition =
-                selection instanceof KeyCondition.Computed computed ? computed.keyCondition() : selection;
+        KeyCondition condition = KeyCondition.removeHashes(
+                selection instanceof KeyCondition.Computed computed ? computed.keyCondition() : selection);
+        if (KeyCondition.countKeys(condition) > changes.size()) {
+            return changes.values();
+        }
         NavigableSet<IndexEntry> index = findOrCreateIndex(new IndexKey(
                 condition.getColumns(),
                 selection instanceof KeyCondition.Computed computed

@@ -192,7 +192,7 @@ public final class Overlay {
         }
         RowSelector selector = RowSelector.compile(spec);
         Set<Bytes> keys = Updates.findPrimaryKeys(spec, table);
-        if (keys == null) {
+        if (keys == null || keys.size() > changes.size()) {
             Objects.requireNonNull(changesByTable.get(spec.tableId()))
                     .selectCandidates(spec.condition())
                     .forEach(change -> Updates.addMatches(change, selector::matches, updates));

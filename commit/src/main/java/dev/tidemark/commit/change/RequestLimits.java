@@ -32,6 +32,16 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
         return maxRowCount / 128;
     }
 
+    /** Returns how many keys a read of changes sends to the workers without first asking how many changes there are. */
+    public int getMaxSentKeyCount() {
+        return 2 * maxRowCount;
+    }
+
+    /** Returns how many keys a read without rows lists in a commit request. One with more has their hashes. */
+    public int getMaxListedKeyCount() {
+        return maxRowCount / 8;
+    }
+
     SizeBudget createBudget() {
         return new SizeBudget(maxRowCount, maxBytes);
     }

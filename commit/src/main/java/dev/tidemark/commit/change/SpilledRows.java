@@ -80,6 +80,7 @@ final class SpilledRows implements AutoCloseable {
             case KeyCondition.All _, KeyCondition.Computed _ -> rows.openCursor();
             case KeyCondition.Equal(List<Integer> columns, Set<Bytes> keys) ->
                 Cursors.fromIterator(getIndex(columns, cancellation).iteratePrefixes(new TreeSet<>(keys)));
+            case KeyCondition.Hashed hashed -> findRows(hashed.range(), cancellation);
             case KeyCondition.Range range ->
                 Cursors.fromIterator(
                         Streams.stream(getIndex(range.columns(), cancellation).iterateFrom(range.lower()))

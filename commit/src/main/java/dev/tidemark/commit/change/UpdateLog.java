@@ -67,7 +67,7 @@ final class UpdateLog {
         } else {
             table.indexes
                     .computeIfAbsent(condition.getColumns(), columns -> new SortedPrefix(table.entries, columns))
-                    .visitCandidates(condition, visitor);
+                    .visitCandidates(KeyCondition.removeHashes(condition), visitor);
         }
     }
 

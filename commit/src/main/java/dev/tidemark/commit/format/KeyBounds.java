@@ -2,6 +2,7 @@ package dev.tidemark.commit.format;
 
 import dev.tidemark.core.Bytes;
 import dev.tidemark.dataflow.source.KeyCondition;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,23 @@ public record KeyBounds(Bytes minKey, Bytes maxKey) {
         return switch (condition) {
             case KeyCondition.All _, KeyCondition.Computed _ -> true;
             case KeyCondition.Equal equal -> equal.keys().stream().anyMatch(this::contains);
+            case KeyCondition.Hashed hashed -> mayOverlap(hashed.range(), keyColumns);
             case KeyCondition.Range range ->
                 range.lower().compareTo(maxKey) <= 0 && range.upper().compareTo(minKey) > 0;
         };
+    }
+
+    /** Returns bounds that contain these, and whose keys have at most {@code maxBytes} each. The result need not consist of whole values. */
+    public KeyBounds truncateKeys(int maxBytes) {
+        Bytes lower = minKey.getLength() <= maxBytes ? minKey : Bytes.wrap(Arrays.copyOf(minKey.getArray(), maxBytes));
+        for (int length = maxBytes; length > 0 && maxKey.getLength() > maxBytes; length--) {
+            if (maxKey.getArray()[length - 1] != (byte) 0xFF) {
+                byte[] upper = Arrays.copyOf(maxKey.getArray(), length);
+                upper[length - 1]++;
+                return new KeyBounds(lower, Bytes.wrap(upper));
+            }
+        }
+        return new KeyBounds(lower, maxKey);
     }
 
     public boolean contains(Bytes key) {

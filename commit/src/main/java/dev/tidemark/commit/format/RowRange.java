@@ -56,7 +56,7 @@ public record RowRange(List<Integer> columns, Bytes lower, Bytes upper, List<Col
     /** Returns the rows that satisfy {@code condition}, or null unless they are one range with short bounds. */
     public static @Nullable RowRange fromCondition(KeyCondition condition) {
         RowRange range = switch (condition) {
-            case KeyCondition.Computed _ -> null;
+            case KeyCondition.Computed _, KeyCondition.Hashed _ -> null;
             case KeyCondition.All _ -> ofPrefix(List.of(), Bytes.EMPTY);
             case KeyCondition.Range(List<Integer> columns, Bytes lower, Bytes upper) ->
                 new RowRange(columns, lower, upper);

@@ -250,9 +250,29 @@ public record CommitRequest(
      * @param chunkCount how many chunks were appended before this request
      * @param keyBounds by table id, the bounds of the primary keys that the stage changes
      * @param finalChunks the updates of the last transaction that were not appended yet
+     * @param changedKeys narrows {@code keyBounds} for the tables and columns that it lists
      */
     public record StageCommit(
-            long stageId, int chunkCount, Map<Integer, KeyBounds> keyBounds, List<ChunkData> finalChunks) {}
+            long stageId,
+            int chunkCount,
+            Map<Integer, KeyBounds> keyBounds,
+            List<ChunkData> finalChunks,
+            @Since(ClusterVersion.V0_6) List<ChangedKeys> changedKeys) {
+        public StageCommit {
+            changedKeys = Objects.requireNonNullElse(changedKeys, List.of());
+        }
+
+        public StageCommit(
+                long stageId, int chunkCount, Map<Integer, KeyBounds> keyBounds, List<ChunkData> finalChunks) {
+            this(stageId, chunkCount, keyBounds, finalChunks, List.of());
+        }
+
+        /** Returns false only if the stage changes no row that {@code spec} selects. */
+        public boolean mayChangeRead(ReadSpec spec) {
+            return keyBounds.containsKey(spec.tableId())
+                    && !ChangedKeys.excludesCondition(changedKeys, spec.tableId(), spec.condition());
+        }
+    }
 
     /**
      * Asks for a reservation in case of a mismatch.

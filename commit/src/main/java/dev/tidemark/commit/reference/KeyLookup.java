@@ -1,30 +1,33 @@
 package dev.tidemark.commit.reference;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.KeyHashes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Accumulation;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one table, or their numbers, by {@link Key}. It is immutable. */
 final class KeyLookup {
     /** Every page of a read repeats its keys, and a read without an index scans the table once for each batch. */
     private static final int MAX_BATCH_KEY_COUNT = 8_192;
-
-    /** For more keys, it is cheaper to read all changes of the table. */
-    private static final int MAX_TRACKED_KEY_COUNT = 1_024;
 
     private final int tableId;
     private final List<Integer> keyColumns;
@@ -72,11 +75,7 @@ final class KeyLookup {
 
     /** Passes the changes of those counts to {@code consumer}, and possibly those of other keys. */
     void readCountChanges(
-            DataSource source,
-            Collection<Key> keys,
-            long afterTimestamp,
-            long timestamp,
-            ObjLongConsumer<Key> consumer) {
+            DataSource source, Set<Key> keys, long afterTimestamp, long timestamp, ObjLongConsumer<Key> consumer) {
         source.readChanges(createChangeRead(keys).withReduction(counting), afterTimestamp, timestamp)
                 .drain(update -> passCount(update, consumer));
     }
@@ -89,11 +88,7 @@ final class KeyLookup {
 
     /** As {@link #readCountChanges}, for the rows. */
     void readRowChanges(
-            DataSource source,
-            Collection<Key> keys,
-            long afterTimestamp,
-            long timestamp,
-            BiConsumer<Key, Update> consumer) {
+            DataSource source, Set<Key> keys, long afterTimestamp, long timestamp, BiConsumer<Key, Update> consumer) {
         source.readChanges(createChangeRead(keys), afterTimestamp, timestamp)
                 .drain(update -> passRow(update, consumer));
     }
@@ -110,8 +105,14 @@ final class KeyLookup {
         return ReadSpec.of(tableId, new KeyCondition.Equal(readColumns, encodedKeys));
     }
 
-    private ReadSpec createChangeRead(Collection<Key> keys) {
-        return keys.size() <= MAX_TRACKED_KEY_COUNT ? createRead(keys) : ReadSpec.of(tableId, KeyCondition.ALL);
+    /** It does not copy {@code keys}, because a catch-up of few changes must not cost as much as all of them. */
+    private ReadSpec createChangeRead(Set<Key> keys) {
+        if (keys.size() > KeyHashes.MAX_COUNT) {
+            return ReadSpec.of(tableId, KeyCondition.ALL);
+        }
+        return readColumns.equals(keyColumns)
+                ? ReadSpec.of(tableId, new KeyCondition.Equal(readColumns, new EncodedKeys(keys)))
+                : createRead(keys);
     }
 
     private void passCount(Update update, ObjLongConsumer<Key> consumer) {
@@ -123,6 +124,30 @@ final class KeyLookup {
     private void passRow(Update update, BiConsumer<Key, Update> consumer) {
         if (Key.find(update.row(), keyColumns) instanceof Key key) {
             consumer.accept(key, update);
+        }
+    }
+
+    /** A view of the encodings of some keys. */
+    private static final class EncodedKeys extends AbstractSet<Bytes> {
+        private final Set<Key> keys;
+
+        EncodedKeys(Set<Key> keys) {
+            this.keys = keys;
+        }
+
+        @Override
+        public Iterator<Bytes> iterator() {
+            return Iterators.transform(keys.iterator(), Key::encoded);
+        }
+
+        @Override
+        public boolean contains(@Nullable Object element) {
+            return element instanceof Bytes encoded && keys.contains(new Key(encoded, Row.EMPTY));
+        }
+
+        @Override
+        public int size() {
+            return keys.size();
         }
     }
 }

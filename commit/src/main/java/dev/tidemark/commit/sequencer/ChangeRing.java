@@ -195,6 +195,22 @@ final class ChangeRing {
         }
     }
 
+    /** The same for the changes whose key has {@code keyHash}. */
+    void collectHashChanges(
+            int tableId, int keyHash, long minSequence, WorkBudget scanBudget, LongArrayList sequences) {
+        for (long sequence =
+                        findHash(buckets.getNewest(keyHash + tableId, nextSequence), tableId, keyHash, minSequence);
+                sequence != NONE;
+                sequence = findHash(slots[getSlot(sequence) + PREVIOUS_IN_BUCKET], tableId, keyHash, minSequence)) {
+            scanBudget.chargeSteps(FoldBudgets.STEPS_PER_CHANGE);
+            sequences.add(sequence);
+        }
+    }
+
+    int getKeyHash(long sequence) {
+        return (int) slots[getSlot(sequence) + IDENTITY];
+    }
+
     /** Returns whether a change from {@code minSequence} on, which must be in the ring, has a key with {@code keyHash}. */
     boolean containsHash(int tableId, int keyHash, long minSequence) {
         return findHash(buckets.getNewest(keyHash + tableId, nextSequence), tableId, keyHash, minSequence) != NONE;

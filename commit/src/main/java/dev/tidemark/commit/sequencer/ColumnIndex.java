@@ -172,17 +172,16 @@ final class ColumnIndex {
     }
 
     /**
-     * Returns the primary keys of the changes from {@code minSequence} on that have the hash of one of {@code columnKeys}.
+     * Returns the primary keys of the changes from {@code minSequence} on that have one of {@code keyHashes}.
      *
      * <p>An entry that has a newer one with its hash and its primary key adds nothing to any search, and is unlinked unless that one is speculative. A search
      * therefore costs the rows that changed, and not the number of their changes.
      */
-    Set<Bytes> findPrimaryKeys(Set<Bytes> columnKeys, long minSequence, WorkBudget scanBudget) {
+    Set<Bytes> findPrimaryKeys(int[] keyHashes, long minSequence, WorkBudget scanBudget) {
         Object2IntMap<Bytes> searchesByKey = new Object2IntLinkedOpenHashMap<>();
         int searchNumber = 0;
-        for (Bytes columnKey : columnKeys) {
+        for (int hash : keyHashes) {
             searchNumber++;
-            int hash = columnKey.hashCode();
             int newerSlot = -1;
             for (long entry = buckets.getNewest(hash, nextEntry);
                     isAtOrAfter(entry, minSequence);

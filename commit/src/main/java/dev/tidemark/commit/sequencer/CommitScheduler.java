@@ -364,9 +364,8 @@ final class CommitScheduler {
     }
 
     private void reserveStageReads(CommitRequest request, long stageId) {
-        Set<Integer> tableIds =
-                request.listDependencies().stream().map(ReadSpec::tableId).collect(Collectors.toSet());
-        putStageReservation(Kind.STAGE_READS, stageId, new ReservationScope.StageReads(tableIds));
+        putStageReservation(
+                Kind.STAGE_READS, stageId, ReservationScope.StageReads.fromReads(request.listDependencies()));
         renewStage(stageId);
     }
 

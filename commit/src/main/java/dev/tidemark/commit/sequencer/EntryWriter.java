@@ -321,7 +321,14 @@ final class EntryWriter {
         appendChunks(record.getLastPartId(), stage.finalChunks());
         appendChunks(record.getLastPartId(), corrections);
         appendControl(record);
-        stage.keyBounds().forEach((tableId, bounds) -> tail.invalidateKeys(tableId, getLastTimestamp(), bounds));
+        stage.keyBounds()
+                .forEach((tableId, bounds) -> tail.invalidateKeys(
+                        tableId,
+                        getLastTimestamp(),
+                        bounds,
+                        stage.changedKeys().stream()
+                                .filter(keys -> keys.tableId() == tableId)
+                                .toList()));
         corrections.forEach(chunk -> tail.invalidateTable(chunk.tableId(), getLastTimestamp()));
     }
 

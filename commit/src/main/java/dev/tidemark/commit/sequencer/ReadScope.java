@@ -6,7 +6,6 @@ import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The read set of a request that got a mismatch. */
 final class ReadScope implements ReservationScope {
+    /** More keys can be a large part of their table, so they are limited as a range is. */
+    private static final int MAX_LISTED_KEY_COUNT = 16_384;
+
     private final Map<Integer, ReservedReads> readsByTableId = new HashMap<>();
     private final List<RangeLimiter.Range> ranges = new ArrayList<>(0);
+    private final StageReads stageReads;
     private final ProposedChanges ownChanges;
     private final @Nullable QueueHead head;
     private final boolean isRefilling;
@@ -31,7 +34,9 @@ final class ReadScope implements ReservationScope {
         head = request.reads().head();
         isRefilling = !commit.awaitsReservation();
         handOverCount = commit.handOverCount();
-        request.listDependencies().stream()
+        List<ReadSpec> dependencies = request.listDependencies();
+        stageReads = new StageReads(dependencies);
+        dependencies.stream()
                 .collect(Collectors.groupingBy(ReadSpec::tableId, TreeMap::new, Collectors.toList()))
                 .forEach(this::addReads);
     }
@@ -40,7 +45,7 @@ final class ReadScope implements ReservationScope {
     @Override
     public boolean covers(ProposedChanges changes) {
         if (changes.getRequest().stage() != null) {
-            return !Collections.disjoint(changes.getStagedBounds().keySet(), readsByTableId.keySet());
+            return stageReads.covers(changes);
         }
         return awaitsRefill(changes.getRequest())
                 || (changes.containsChange(change -> readsByTableId.containsKey(change.getTableId()))
@@ -92,15 +97,20 @@ final class ReadScope implements ReservationScope {
     private void addReads(int tableId, List<ReadSpec> specs) {
         ReservedReads reads = ReservedReads.compileReads(specs);
         readsByTableId.put(tableId, reads);
-        List<ReadSpec> rangeSpecs = specs.stream()
-                .filter(spec -> !(spec.condition() instanceof KeyCondition.Equal))
-                .toList();
+        List<ReadSpec> rangeSpecs =
+                specs.stream().filter(spec -> !isKeyList(spec.condition())).toList();
         if (reads.coversWholeTable() || !rangeSpecs.stream().allMatch(this::isQueueHead)) {
             ranges.add(RangeLimiter.Range.ofTable(tableId));
         } else if (!rangeSpecs.isEmpty()) {
             ranges.add(
                     RangeLimiter.Range.ofQueueHead(Objects.requireNonNull(head).hint()));
         }
+    }
+
+    private static boolean isKeyList(KeyCondition condition) {
+        return condition instanceof KeyCondition.Equal
+                || (condition instanceof KeyCondition.Hashed hashed
+                        && hashed.hashes().getCount() <= MAX_LISTED_KEY_COUNT);
     }
 
     /** The prefix that a claim has read is a range of a few rows, unless it is the whole selection. */

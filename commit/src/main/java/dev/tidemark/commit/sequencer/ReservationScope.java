@@ -1,8 +1,10 @@
 package dev.tidemark.commit.sequencer;
 
 import dev.tidemark.commit.format.KeyBounds;
+import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +48,19 @@ sealed interface ReservationScope
         }
     }
 
-    /** Only staged commits, each of which forces a catch-up on the readers of its tables that no other reservation outlasts. */
-    record StageReads(Set<Integer> readTableIds) implements ReservationScope {
+    /** Only staged commits, each of which forces a catch-up on the readers of its rows that no other reservation outlasts. */
+    record StageReads(List<ReadSpec> reads) implements ReservationScope {
+        /** Keeps only the conditions of {@code specs}, because filters can be large. */
+        static StageReads fromReads(List<ReadSpec> specs) {
+            return new StageReads(specs.stream()
+                    .map(spec -> ReadSpec.of(spec.tableId(), spec.condition()))
+                    .toList());
+        }
+
         @Override
         public boolean covers(ProposedChanges changes) {
-            return !Collections.disjoint(readTableIds, changes.getStagedBounds().keySet());
+            return changes.getRequest().stage() instanceof CommitRequest.StageCommit stage
+                    && reads.stream().anyMatch(stage::mayChangeRead);
         }
     }
 

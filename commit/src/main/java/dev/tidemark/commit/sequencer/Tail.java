@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.ChangedKeys;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * be used by another thread, while no thread uses the whole tail for more than transaction ids and unsharded tables.
  */
 final class Tail {
+    /** The hashes of staged keys take this fraction of the size of the tail, in addition to it. */
+    private static final int HASH_MEMORY_DIVISOR = 4;
+
     private final int shardCount;
     private final ShardRouter router;
     private final IdMarkers ids;
@@ -156,11 +160,11 @@ final class Tail {
 
     /**
      * Notes a staged commit, whose changes the tail does not hold. Reads of primary keys outside {@code bounds} stay
-     * answerable, so deleting the oldest rows of a table does not send every concurrent insertion back to its gateway.
+     * answerable, and so do reads of other keys than {@code keys}, which are those of this table.
      */
-    void invalidateKeys(int tableId, long timestamp, KeyBounds bounds) {
+    void invalidateKeys(int tableId, long timestamp, KeyBounds bounds, List<ChangedKeys> keys) {
         for (TailShard shard : shards) {
-            shard.invalidateKeys(tableId, timestamp, bounds);
+            shard.invalidateKeys(tableId, timestamp, bounds, keys);
         }
     }
 
@@ -318,7 +322,7 @@ final class Tail {
 
     private static @Nullable TailShard[] createShards(ShardRouter router, int count, long maxBytes) {
         @Nullable TailShard[] shards = new TailShard[count];
-        Arrays.setAll(shards, index -> new TailShard(router, index, maxBytes / count));
+        Arrays.setAll(shards, index -> new TailShard(router, index, maxBytes / count, maxBytes / HASH_MEMORY_DIVISOR));
         return shards;
     }
 }

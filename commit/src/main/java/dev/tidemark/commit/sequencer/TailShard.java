@@ -6,6 +6,7 @@ import dev.tidemark.commit.format.EncodedChange;
 import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.protocol.ChangeCursor;
+import dev.tidemark.commit.protocol.ChangedKeys;
 import dev.tidemark.commit.protocol.ColumnBounds;
 import dev.tidemark.commit.protocol.EncodedEffect;
 import dev.tidemark.core.Bytes;
@@ -13,6 +14,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.KeyHashes;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +45,14 @@ final class TailShard {
     /** Scanning fewer changes is cheaper than keeping an index for them. */
     private static final int MIN_INDEXED_CHANGE_COUNT = 8;
 
-    private static final int MAX_STAGED_COMMIT_COUNT = 64;
+    /** Looking a hash up in the ring costs this fraction of examining a change. */
+    private static final int PROBES_PER_CHANGE = 4;
 
     private final Int2ObjectOpenHashMap<TableTail> tables = new Int2ObjectOpenHashMap<>();
     private final ShardRouter router;
     private final int shardIndex;
     private final ChangeRing ring;
+    private final StagedCommits stagedCommits;
     private long startTimestamp;
 
     private long lastAppendTimestamp;
@@ -58,7 +63,9 @@ final class TailShard {
 
     private record IndexKey(int tableId, List<Integer> columns) {}
 
-    TailShard(ShardRouter router, int shardIndex, long maxBytes) {
+    /** All shards refer to the same hashes of staged keys, which take up to {@code maxHashBytes}. */
+    TailShard(ShardRouter router, int shardIndex, long maxBytes, long maxHashBytes) {
+        stagedCommits = new StagedCommits(maxHashBytes, this::invalidateTable);
         this.router = router;
         this.shardIndex = shardIndex;
         ring = new ChangeRing(maxBytes, this::recordEviction);
@@ -157,13 +164,9 @@ final class TailShard {
         table.horizon = Math.max(table.horizon, timestamp);
     }
 
-    void invalidateKeys(int tableId, long timestamp, KeyBounds bounds) {
-        ArrayDeque<StagedCommit> commits = getTable(tableId).stagedCommits;
+    void invalidateKeys(int tableId, long timestamp, KeyBounds bounds, List<ChangedKeys> keys) {
         getTable(tableId).stagedTimestamp = timestamp;
-        commits.addFirst(new StagedCommit(timestamp, bounds));
-        if (commits.size() > MAX_STAGED_COMMIT_COUNT) {
-            invalidateTable(tableId, commits.removeLast().timestamp());
-        }
+        stagedCommits.addCommit(tableId, timestamp, bounds, keys);
     }
 
     boolean mayHaveChangedTable(int tableId, long afterTimestamp) {
@@ -177,13 +180,14 @@ final class TailShard {
     }
 
     boolean mayHaveChangedKey(int tableId, int keyHash, long afterTimestamp) {
-        return lacksAnyChange(tableId, afterTimestamp)
+        return (lacksAnyChange(tableId, afterTimestamp)
+                        && mayLackKeys(tableId, null, new int[] {keyHash}, 1, afterTimestamp))
                 || ring.containsHash(tableId, keyHash, ring.findFirstSequenceAfter(afterTimestamp));
     }
 
     /** Examines the first {@code count} of {@code keyHashes}. */
     boolean mayHaveChangedKeys(int tableId, int[] keyHashes, int count, long afterTimestamp) {
-        return lacksAnyChange(tableId, afterTimestamp)
+        return mayLackKeys(tableId, null, keyHashes, count, afterTimestamp)
                 || ring.containsAnyHash(tableId, keyHashes, count, ring.findFirstSequenceAfter(afterTimestamp));
     }
 
@@ -193,14 +197,24 @@ final class TailShard {
             return false;
         }
         long minSequence = ring.findFirstSequenceAfter(afterTimestamp);
-        ColumnIndex index =
-                lacksAnyChange(tableId, afterTimestamp) ? null : findIndex(tableId, columns, minSequence, scanBudget);
+        ColumnIndex index = mayLackKeys(tableId, columns, keyHashes, keyHashes.length, afterTimestamp)
+                ? null
+                : findIndex(tableId, columns, minSequence, scanBudget);
         for (int keyHash : keyHashes) {
             if (index == null || index.containsHash(keyHash, minSequence)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether a change that the ring does not hold may have one of the keys that {@link StagedCommits#mayHaveChangedKeys} describes. */
+    private boolean mayLackKeys(
+            int tableId, @Nullable List<Integer> columns, int[] keyHashes, int count, long afterTimestamp) {
+        TableTail table = getTable(tableId);
+        return afterTimestamp < table.horizon
+                || (afterTimestamp < table.stagedTimestamp
+                        && stagedCommits.mayHaveChangedKeys(tableId, columns, keyHashes, count, afterTimestamp));
     }
 
     boolean lacksAnyChange(int tableId, long afterTimestamp) {
@@ -247,8 +261,8 @@ final class TailShard {
     }
 
     boolean lacksChanges(ReadSpec spec, TableDefinition definition, long afterTimestamp) {
-        return getTable(spec.tableId())
-                .lacksChanges(afterTimestamp, bounds -> bounds.mayOverlap(spec.condition(), definition.primaryKey()));
+        return afterTimestamp < getTable(spec.tableId()).horizon
+                || stagedCommits.mayHaveChangedRows(definition, spec.condition(), afterTimestamp);
     }
 
     List<Update> selectUpdates(
@@ -327,17 +341,43 @@ final class TailShard {
      */
     private @Nullable Set<Bytes> findKeysByEquality(
             KeyCondition condition, TableDefinition definition, long minSequence, WorkBudget scanBudget) {
-        if (!(condition instanceof KeyCondition.Equal equal)) {
+        boolean isPrimaryKey = condition.getColumns().equals(definition.primaryKey());
+        int[] hashCodes;
+        if (condition instanceof KeyCondition.Equal equal) {
+            if (isPrimaryKey) {
+                return equal.keys();
+            }
+            hashCodes = equal.keys().stream().mapToInt(Bytes::hashCode).toArray();
+        } else if (condition instanceof KeyCondition.Hashed(KeyCondition.Range _, KeyHashes hashes)) {
+            if (isPrimaryKey) {
+                return findHashedKeys(definition.id(), hashes, minSequence, scanBudget);
+            }
+            hashCodes = IntStream.range(0, hashes.getCount())
+                    .map(hashes::getHashCode)
+                    .toArray();
+        } else {
             return null;
         }
-        if (equal.columns().equals(definition.primaryKey())) {
-            return equal.keys();
+        ColumnIndex index = findIndex(definition.id(), condition.getColumns(), minSequence, scanBudget);
+        return index == null ? null : index.findPrimaryKeys(hashCodes, minSequence, scanBudget);
+    }
+
+    /** Returns at least the changed primary keys that have one of {@code hashes}. It examines those or the changes, whichever is cheaper. */
+    private Set<Bytes> findHashedKeys(int tableId, KeyHashes hashes, long minSequence, WorkBudget scanBudget) {
+        long newestSequence = getTable(tableId).newestSequence;
+        LongArrayList sequences = new LongArrayList();
+        if (PROBES_PER_CHANGE * (newestSequence - minSequence) < hashes.getCount()) {
+            ring.collectTableChanges(minSequence, newestSequence, scanBudget, sequences);
+            sequences.removeIf((long sequence) -> !hashes.mayContainHashCode(ring.getKeyHash(sequence)));
+        } else {
+            scanBudget.chargeSteps((long) FoldBudgets.STEPS_PER_CHANGE * hashes.getCount() / PROBES_PER_CHANGE);
+            for (int index = 0; index < hashes.getCount(); index++) {
+                ring.collectHashChanges(tableId, hashes.getHashCode(index), minSequence, scanBudget, sequences);
+            }
         }
-        ColumnIndex index = findIndex(definition.id(), equal.columns(), minSequence, scanBudget);
-        if (index == null) {
-            return null;
-        }
-        return index.findPrimaryKeys(equal.keys(), minSequence, scanBudget);
+        Set<Bytes> keys = new LinkedHashSet<>();
+        sequences.forEach((long sequence) -> keys.add(ring.getChange(sequence).readKey()));
+        return keys;
     }
 
     /** Returns an index that holds the table's changes from {@code minSequence} on, or null if they are too few for one. */
@@ -374,25 +414,20 @@ final class TailShard {
         return table;
     }
 
-    private record StagedCommit(long timestamp, KeyBounds bounds) {}
-
     private static final class TableTail {
         private final int tableId;
-
-        /** Newest first. */
-        private final ArrayDeque<StagedCommit> stagedCommits = new ArrayDeque<>(0);
 
         /** Newest first. */
         private final ArrayDeque<BoundedChanges> boundedChanges = new ArrayDeque<>(0);
 
         private long newestSequence = ChangeRing.NONE;
-        /** The tail holds every change after this timestamp, except those of {@link #stagedCommits}. */
+        /** The tail holds every change after this timestamp, except those of {@link TailShard#stagedCommits}. */
         private long horizon;
 
         /** No change after this timestamp deletes a row. */
         private long deletionTimestamp = Long.MIN_VALUE;
 
-        /** That of the newest of {@link #stagedCommits}. */
+        /** That of the newest staged commit. */
         private long stagedTimestamp = Long.MIN_VALUE;
 
         TableTail(int tableId, long horizon) {
@@ -402,19 +437,6 @@ final class TailShard {
 
         boolean lacksAnyChange(long afterTimestamp) {
             return afterTimestamp < Math.max(horizon, stagedTimestamp);
-        }
-
-        /** Returns whether a read, whose keys {@code overlapsRead} tests, may select a change that the tail does not hold. */
-        boolean lacksChanges(long afterTimestamp, Predicate<KeyBounds> overlapsRead) {
-            for (StagedCommit commit : stagedCommits) {
-                if (commit.timestamp() <= afterTimestamp) {
-                    break;
-                }
-                if (overlapsRead.test(commit.bounds())) {
-                    return true;
-                }
-            }
-            return afterTimestamp < horizon;
         }
     }
 }

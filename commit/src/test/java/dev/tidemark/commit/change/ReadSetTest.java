@@ -28,15 +28,30 @@ class ReadSetTest {
     }
 
     @Test
-    void manyKeysWidenToRangeThatCoversThem() {
-        ReadSet reads = createReadSet(LongStream.range(10, 50_000));
+    void manyKeysAreHashed() {
+        ReadSet reads = createReadSet(LongStream.range(10, 50_000).map(index -> 2 * index));
+        reads.toSpecs().forEach(reads::add);
+
+        assertThat(reads.toSpecs())
+                .singleElement()
+                .extracting(ReadSpec::condition)
+                .isInstanceOfSatisfying(
+                        KeyCondition.Hashed.class,
+                        hashed -> assertThat(LongStream.of(19, 20, 21, 99_998, 99_999)
+                                        .mapToObj(key -> hashed.matches(Row.of(key))))
+                                .containsExactly(false, true, false, true, false));
+    }
+
+    @Test
+    void tooManyKeysWidenToRangeThatCoversThem() {
+        ReadSet reads = createReadSet(LongStream.range(10, 1_100_000));
 
         assertThat(reads.toSpecs())
                 .singleElement()
                 .extracting(ReadSpec::condition)
                 .isInstanceOfSatisfying(
                         KeyCondition.Range.class,
-                        range -> assertThat(LongStream.of(9, 10, 49_999, 50_000)
+                        range -> assertThat(LongStream.of(9, 10, 1_099_999, 1_100_000)
                                         .mapToObj(key -> range.matches(Row.of(key))))
                                 .containsExactly(false, true, true, false));
     }

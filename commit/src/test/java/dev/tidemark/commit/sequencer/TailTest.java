@@ -36,7 +36,7 @@ class TailTest {
     @Test
     void refusesOnlyReadsThatMayOverlapAStagedCommit() {
         Tail tail = SequencerFixture.createTail(4096);
-        tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS);
+        tail.invalidateKeys(TABLE.id(), 5, STAGED_KEYS, List.of());
         for (ReadSpec spec :
                 List.of(createKeyRead(0, 9), createKeyRead(0, 21), createRangeRead(0, 10), createRangeRead(21, 30))) {
             assertThat(tail.selectUpdates(spec, TABLE, 4, createScanBudget(1000)))
@@ -60,7 +60,7 @@ class TailTest {
     void refusesEveryReadFromBeforeADiscardedStagedCommit() {
         Tail tail = SequencerFixture.createTail(4096);
         for (int timestamp = 1; timestamp <= 1000; timestamp++) {
-            tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS);
+            tail.invalidateKeys(TABLE.id(), timestamp, STAGED_KEYS, List.of());
         }
         assertThatThrownBy(() -> tail.selectUpdates(createKeyRead(0, 9), TABLE, 0, createScanBudget(1000)))
                 .isInstanceOf(TooLargeException.class);

@@ -56,7 +56,7 @@ final class AccessPathEvaluator {
     /** Returns whether {@code condition} is known to select no row. */
     static boolean isEmpty(KeyCondition condition) {
         return switch (condition) {
-            case KeyCondition.All _ -> false;
+            case KeyCondition.All _, KeyCondition.Hashed _ -> false;
             case KeyCondition.Computed computed -> isEmpty(computed.keyCondition());
             case KeyCondition.Equal equal -> equal.keys().isEmpty();
             case KeyCondition.Range range -> range.lower().compareTo(range.upper()) >= 0;

@@ -176,7 +176,8 @@ final class CorrelatedScanNode implements Node {
 
             private void addCondition(KeyCondition condition, Set<Bytes> keys, RangeSet<Bytes> ranges) {
                 switch (condition) {
-                    case KeyCondition.All _, KeyCondition.Computed _ -> ranges.add(createPrefixRange(Bytes.EMPTY));
+                    case KeyCondition.All _, KeyCondition.Computed _, KeyCondition.Hashed _ ->
+                        ranges.add(createPrefixRange(Bytes.EMPTY));
                     case KeyCondition.Equal equal when equal.columns().equals(columns) -> keys.addAll(equal.keys());
                     case KeyCondition.Equal equal -> equal.keys().forEach(key -> ranges.add(createPrefixRange(key)));
                     case KeyCondition.Range range -> {

@@ -28,10 +28,15 @@ record JoinInput(
         if (keyPositions.isEmpty()) {
             return evaluate(null, timestamp, execution);
         }
-        List<Row> keys = probes.stream()
+        List<Row> keys = extractKeys(probes, probeKeys);
+        return keys.isEmpty() ? Cursors.EMPTY : evaluate(keys, timestamp, execution);
+    }
+
+    /** Returns the load key of each of {@code probes}. */
+    List<Row> extractKeys(List<Row> probes, JoinKeys probeKeys) {
+        return probes.stream()
                 .map(probe -> probeKeys.extractValues(probe, keyPositions))
                 .toList();
-        return keys.isEmpty() ? Cursors.EMPTY : evaluate(keys, timestamp, execution);
     }
 
     UpdateCursor evaluate(@Nullable List<Row> keys, long timestamp, Execution execution) {

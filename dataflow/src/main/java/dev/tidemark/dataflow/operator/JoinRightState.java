@@ -5,6 +5,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.KeyHashes;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
  * <p>It starts by loading only the keys of the left rows, which keeps the read set narrow. After too many keys it loads
  * the whole input if that is small. Otherwise it stops keeping rows, and looks them up for each batch. Without
  * the indexes for that it loads the whole input however large it is, which may spill.
+ *
+ * <p>A dataflow that advances first looks the rows up through the operator that has loaded the earlier ones, if that can track the further
+ * keys. It then neither reads nor catches up on the rows of other keys.
  */
 final class JoinRightState {
     private static final int KEY_BYTES = 120;
@@ -35,6 +39,7 @@ final class JoinRightState {
         LOAD_KEYS,
         LOAD_CORRELATED,
         LOAD_ALL,
+        LOOK_UP_TRACKED,
         LOOK_UP
     }
 
@@ -65,6 +70,12 @@ final class JoinRightState {
     private Set<Bytes> loadedKeys = new HashSet<>();
     private long wideKeyBytes;
     private boolean loadedAll;
+
+    /** The keys of all loads and look-ups through {@link #operator}, with repetitions. */
+    private long trackedKeyCount;
+
+    /** Whether the rows of the loaded keys have exceeded the limit on a whole input. */
+    private boolean isKnownLarge;
 
     /** The timestamp of the rows in {@link #index}, for an input that can only be looked up whole. */
     private long cachedTimestamp = Long.MIN_VALUE;
@@ -98,7 +109,7 @@ final class JoinRightState {
                 });
                 yield new Request(rows, index, false);
             }
-            case LOOK_UP -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
+            case LOOK_UP, LOOK_UP_TRACKED -> lookUpRows(leftRows, matcher.getLeftKeys(), timestamp);
             case LOAD_KEYS -> {
                 List<Row> keys = input.collectNewKeys(leftRows, matcher.getLeftKeys(), loadedKeys);
                 long extraBytes = 0;
@@ -125,12 +136,24 @@ final class JoinRightState {
 
     /** Returns the current rows with the keys of {@code changedRows}, whose changes were applied. */
     Request requestCurrentRows(List<Row> changedRows, long timestamp) {
-        return strategy == Strategy.LOOK_UP && matcher.testsExistence()
+        return usesLookups() && matcher.testsExistence()
                 ? lookUpRows(changedRows, matcher.getRightKeys(), timestamp)
                 : new Request(Cursors.EMPTY, index, false);
     }
 
+    private boolean usesLookups() {
+        return strategy == Strategy.LOOK_UP || strategy == Strategy.LOOK_UP_TRACKED;
+    }
+
     private Request lookUpRows(List<Row> probes, JoinKeys probeKeys, long timestamp) {
+        if (strategy == Strategy.LOOK_UP_TRACKED) {
+            List<Row> keys = input.extractKeys(probes, probeKeys);
+            trackedKeyCount += keys.size();
+            return new Request(
+                    keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp),
+                    matcher.createRightIndex(execution),
+                    true);
+        }
         if (input.keyPositions().isEmpty()) {
             if (cachedTimestamp != timestamp) {
                 index.close();
@@ -145,15 +168,13 @@ final class JoinRightState {
     }
 
     UpdateCursor openChanges(long afterTimestamp, long timestamp) {
-        boolean tracksRows = strategy == Strategy.LOOK_UP
-                || strategy == Strategy.LOAD_CORRELATED
-                || loadedAll
-                || !loadedKeys.isEmpty();
+        boolean tracksRows =
+                usesLookups() || strategy == Strategy.LOAD_CORRELATED || loadedAll || !loadedKeys.isEmpty();
         return tracksRows ? operator.advance(afterTimestamp, timestamp) : Cursors.EMPTY;
     }
 
     void applyChange(Bytes key, Update update) {
-        if (strategy != Strategy.LOOK_UP) {
+        if (!usesLookups()) {
             index.add(key, update);
         }
     }
@@ -162,7 +183,8 @@ final class JoinRightState {
     boolean isOverLimit() {
         DataflowLimits limits = execution.getLimits();
         if (strategy != Strategy.LOAD_KEYS) {
-            return false;
+            // No read set tells more keys apart.
+            return strategy == Strategy.LOOK_UP_TRACKED && trackedKeyCount > KeyHashes.MAX_COUNT;
         }
         return supportsLookups()
                 ? loadedKeys.size() > limits.maxJoinKeyCount()
@@ -181,7 +203,7 @@ final class JoinRightState {
         return strategy != Strategy.LOAD_KEYS && index.isSpilled();
     }
 
-    /** Stops tracking single keys. No request may be open. */
+    /** Stops keeping the rows of single keys. No request may be open. */
     void changeStrategy(long timestamp) {
         if (!supportsLookups()) {
             restartOperator(Strategy.LOAD_ALL);
@@ -189,11 +211,21 @@ final class JoinRightState {
             requestAllRows(timestamp).awaitRows();
             return;
         }
-        boolean mayBeSmall = input.streaming()
-                && index.getEntryCount() <= execution.getLimits().maxJoinRowCount();
-        if (!(mayBeSmall && tryLoadAll(timestamp))) {
+        isKnownLarge |= index.getEntryCount() > execution.getLimits().maxJoinRowCount();
+        if (strategy == Strategy.LOAD_KEYS && execution.isLive() && operator.tryAllowRepeatedLoads()) {
+            switchToTrackedLookups();
+        } else if (isKnownLarge || !input.streaming() || !tryLoadAll(timestamp)) {
             switchToLookups();
         }
+    }
+
+    private void switchToTrackedLookups() {
+        strategy = Strategy.LOOK_UP_TRACKED;
+        index.close();
+        index = matcher.createRightIndex(operatorExecution);
+        trackedKeyCount = loadedKeys.size();
+        operatorExecution.reserveBytes(-(KEY_BYTES * trackedKeyCount + wideKeyBytes));
+        loadedKeys = Set.of();
     }
 
     void switchToLookups() {

@@ -32,6 +32,11 @@ abstract class LinearNode implements Node {
             }
 
             @Override
+            public boolean tryAllowRepeatedLoads() {
+                return source.tryAllowRepeatedLoads();
+            }
+
+            @Override
             public void resume() {
                 source.resume();
             }

@@ -38,6 +38,14 @@ public interface Operator {
     /** Returns the changes of the tracked rows. They need not be consolidated. */
     UpdateCursor advance(long afterTimestamp, long timestamp);
 
+    /**
+     * Turns further loads by key into look-ups, if the operator keeps nothing but its keys. A load may then repeat earlier keys, and
+     * {@link #advance} may also return changes of keys that were never loaded. Returns false, without any effect, if it keeps more.
+     */
+    default boolean tryAllowRepeatedLoads() {
+        return false;
+    }
+
     /** Tracks all rows without loading them. Only operators that can work without state support it. */
     default void resume() {
         throw new IllegalStateException(getClass().getSimpleName() + " cannot advance without loading its rows");

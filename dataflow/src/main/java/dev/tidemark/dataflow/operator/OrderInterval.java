@@ -166,7 +166,7 @@ record OrderInterval(
                                 equal.columns(), equal.keys().iterator().next())
                         : null;
             case KeyCondition.Range range -> range;
-            case KeyCondition.Computed _ -> null;
+            case KeyCondition.Computed _, KeyCondition.Hashed _ -> null;
         };
     }
 

@@ -147,6 +147,11 @@ public final class PlanProfile implements PlanPrinter.Measurements {
         }
 
         @Override
+        public boolean tryAllowRepeatedLoads() {
+            return operator.tryAllowRepeatedLoads();
+        }
+
+        @Override
         public void resume() {
             operator.resume();
         }

@@ -3,9 +3,11 @@ package dev.tidemark.dataflow.operator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.KeySummary;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.Expression;
@@ -14,7 +16,6 @@ import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.physical.PhysicalPlan;
 import dev.tidemark.sql.plan.Accumulation;
 import dev.tidemark.sql.plan.SortKey;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -29,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param specs creates the read of the rows that satisfy a condition of {@code access}
  */
 record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, ReadSpec> specs) implements Node {
-    /** With more keys than this, filtering the table's changes locally is cheaper than sending the keys again. */
-    private static final int MAX_RESENT_KEY_COUNT = 1024;
+    /** With more combinations of keys and IN lists than this, a read of changes has only the keys. */
+    private static final int MAX_COMBINATION_COUNT = 1024;
+
+    /** Look-ups keep this many times as many keys as a join keeps rows, and then only their hashes. */
+    private static final int LOOKUP_KEYS_PER_JOIN_ROW = 4;
+
+    /** The same for the length of those keys, as a fraction of the memory of a statement. */
+    private static final int LOOKUP_KEY_MEMORY_DIVISOR = 32;
 
     static ScanNode createForRows(TableAccess access) {
         return new ScanNode(access, access::createSpec);
@@ -127,7 +134,13 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         private @Nullable ReadSpec completeSpec;
 
         /** The union of the loads by key, without the columns of {@link #lists}. */
-        private KeyCondition.@Nullable Equal trackedKeys;
+        private @Nullable KeySummary trackedKeys;
+
+        /** Whether this operator counts the memory of {@link #trackedKeys}, and bounds it. Otherwise its consumer does. */
+        private boolean allowsRepeatedLoads;
+
+        private long reservedBytes;
+        private long loadedKeyCount;
 
         private List<KeyCondition.Equal> lists = List.of();
 
@@ -172,18 +185,31 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         }
 
         @Override
+        public boolean tryAllowRepeatedLoads() {
+            if (trackedKeys == null) {
+                return false;
+            }
+            allowsRepeatedLoads = true;
+            DataflowLimits limits = execution.getLimits();
+            trackedKeys.setLimits(
+                    (long) LOOKUP_KEYS_PER_JOIN_ROW * limits.maxJoinRowCount(),
+                    limits.maxStatementBytes() / LOOKUP_KEY_MEMORY_DIVISOR);
+            return true;
+        }
+
+        @Override
         public UpdateCursor advance(long afterTimestamp, long timestamp) {
+            StatementContext context = execution.getContext();
             ReadSpec spec = completeSpec;
             if (trackedKeys != null) {
-                if (!isResendable(trackedKeys)) {
-                    return filterChangesLocally(
-                            specs.apply(trackedKeys, execution.getContext()), afterTimestamp, timestamp);
-                }
                 spec = specs.apply(
-                        lists.isEmpty()
-                                ? new KeyCondition.Equal(trackedKeys.columns(), Set.copyOf(trackedKeys.keys()))
-                                : access.createLookup(List.copyOf(resentKeys), execution.getContext()),
-                        execution.getContext());
+                        combinesLists()
+                                ? access.createLookup(List.copyOf(resentKeys), context)
+                                : trackedKeys.toCondition(),
+                        context);
+                if (!lists.isEmpty() && !combinesLists()) {
+                    return filterChangesByLists(spec, afterTimestamp, timestamp);
+                }
             }
             return spec == null || AccessPathEvaluator.isEmpty(spec.condition())
                     ? Cursors.EMPTY
@@ -197,25 +223,32 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
 
         private void trackKeys(List<Row> keys, KeyCondition.Equal lookup) {
             if (trackedKeys == null) {
-                trackedKeys = new KeyCondition.Equal(lookup.columns(), new HashSet<>());
+                trackedKeys = new KeySummary(lookup.columns(), Long.MAX_VALUE, Long.MAX_VALUE);
             }
-            trackedKeys.keys().addAll(lookup.keys());
-            if (!lists.isEmpty() && isResendable(trackedKeys)) {
+            lookup.keys().forEach(trackedKeys::addKey);
+            loadedKeyCount += lookup.keys().size();
+            if (combinesLists()) {
                 resentKeys.addAll(keys);
             }
+            if (allowsRepeatedLoads) {
+                long changeBytes = trackedKeys.estimateHeapBytes() - reservedBytes;
+                reservedBytes += changeBytes;
+                execution.reserveBytes(changeBytes);
+            }
         }
 
-        private boolean isResendable(KeyCondition.Equal lookup) {
-            return TableAccess.countCombinations(lookup.keys().size(), lists) <= MAX_RESENT_KEY_COUNT;
+        /** Once it is false after a load, it stays false. */
+        private boolean combinesLists() {
+            return !lists.isEmpty() && TableAccess.countCombinations(loadedKeyCount, lists) <= MAX_COMBINATION_COUNT;
         }
 
-        private UpdateCursor filterChangesLocally(ReadSpec spec, long afterTimestamp, long timestamp) {
-            ReadSpec allKeys = new ReadSpec(spec.tableId(), KeyCondition.ALL, spec.filter(), null);
-            List<KeyCondition> conditions = new ArrayList<>(List.of(spec.condition()));
-            lists.forEach(list ->
-                    conditions.add(specs.apply(list, execution.getContext()).condition()));
+        private UpdateCursor filterChangesByLists(ReadSpec spec, long afterTimestamp, long timestamp) {
+            List<KeyCondition> conditions = lists.stream()
+                    .map(list -> specs.apply(list, execution.getContext()).condition())
+                    .toList();
             UpdateCursor changes = execution.mapUpdates(
-                    execution.getSource().readChanges(allKeys, afterTimestamp, timestamp), (update, output) -> {
+                    execution.getSource().readChanges(spec.withReduction(null), afterTimestamp, timestamp),
+                    (update, output) -> {
                         if (Iterables.all(conditions, condition -> condition.matches(update.row()))) {
                             output.add(update);
                         }

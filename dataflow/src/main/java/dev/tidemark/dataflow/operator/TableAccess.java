@@ -138,7 +138,7 @@ final class TableAccess {
         return lists;
     }
 
-    static long countCombinations(int keyCount, List<KeyCondition.Equal> lists) {
+    static long countCombinations(long keyCount, List<KeyCondition.Equal> lists) {
         long combinationCount = keyCount;
         for (KeyCondition.Equal list : lists) {
             combinationCount =

@@ -24,7 +24,8 @@ public interface DataSource {
 
     /**
      * Returns updates whose sum is the selected rows at {@code timestamp} minus those at {@code afterTimestamp}. They are
-     * in no order and need not be consolidated. The cost follows the number of changes, not the size of the table.
+     * in no order and need not be consolidated. The cost follows the number of changes, not the size of the table, or the
+     * number of keys of {@code spec} if that is lower. Those keys may be a view that stays unchanged until the first update is returned.
      */
     UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp);
 

@@ -32,7 +32,16 @@ public sealed interface KeyCondition {
         return switch (condition) {
             case Equal equal -> equal.keys().size();
             case Computed computed -> countKeys(computed.keyCondition());
-            case All _, Range _ -> 0;
+            case All _, Hashed _, Range _ -> 0;
+        };
+    }
+
+    /** Returns {@code condition} with the range of a {@link Hashed} condition in its place. */
+    static KeyCondition removeHashes(KeyCondition condition) {
+        return switch (condition) {
+            case Hashed hashed -> hashed.range();
+            case Computed(List<Expression> keys, Hashed hashed) -> new Computed(keys, hashed.range());
+            default -> condition;
         };
     }
 
@@ -100,6 +109,32 @@ public sealed interface KeyCondition {
         }
     }
 
+    /**
+     * The key is in {@code range}, and has one of {@code hashes}. It stands for too many keys to list, in a read set or a read of changes. It
+     * is sent only from {@link dev.tidemark.core.ClusterVersion#V0_6} on.
+     */
+    @Tag(0x71C4E85B)
+    record Hashed(Range range, KeyHashes hashes) implements KeyCondition {
+        @Override
+        public List<Integer> getColumns() {
+            return range.columns();
+        }
+
+        @Override
+        public KeyCondition withColumns(List<Integer> newColumns) {
+            return new Hashed(new Range(newColumns, range.lower(), range.upper()), hashes);
+        }
+
+        @Override
+        public boolean matches(Row row) {
+            return matchesKey(KeyCodec.encodeColumns(row, range.columns()));
+        }
+
+        public boolean matchesKey(Bytes key) {
+            return range.matchesKey(key) && hashes.mayContainKey(key);
+        }
+    }
+
     /** The key is at least {@code lower} and less than {@code upper}. */
     @Tag(0x880F46D7)
     record Range(List<Integer> columns, Bytes lower, Bytes upper) implements KeyCondition {
@@ -115,7 +150,10 @@ public sealed interface KeyCondition {
 
         @Override
         public boolean matches(Row row) {
-            Bytes key = KeyCodec.encodeColumns(row, columns);
+            return matchesKey(KeyCodec.encodeColumns(row, columns));
+        }
+
+        private boolean matchesKey(Bytes key) {
             return key.compareTo(lower) >= 0 && key.compareTo(upper) < 0;
         }
     }

@@ -137,7 +137,7 @@ public record ReadSpec(
 
     /**
      * Returns one row for each partition, with an estimate of the index entries that the same read would examine there. It
-     * takes bounded work, and only the planner uses it.
+     * takes bounded work. In a read of changes, from {@link ClusterVersion#V0_6} on, it estimates all changes of the table.
      *
      * @param perKey whether to estimate the entries of a typical key of the condition's columns instead
      * @param order if present, the result is instead 0 if the filter selects one of the first rows in it, and otherwise 1

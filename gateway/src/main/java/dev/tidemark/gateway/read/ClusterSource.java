@@ -12,10 +12,10 @@ import dev.tidemark.commit.protocol.RowBlock;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.protocol.WorkerProtocol.PartitionCursor;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.CorrectedCopy;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.PackedRows;
 import dev.tidemark.dataflow.source.PartitionedSource;
@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,6 +77,7 @@ public final class ClusterSource implements PartitionedSource {
     private final ResultCache results;
     private final SharedCopies copies;
     private final Supplier<Catalog> catalog;
+    private final int maxSentKeyCount;
     private final AtomicLong scannedRowCount;
     private final AtomicLong changeCount;
     private final AtomicReference<@Nullable SpeculativeRead> speculativeRead = new AtomicReference<>();
@@ -90,7 +90,9 @@ public final class ClusterSource implements PartitionedSource {
             WriteTracker writes,
             ResultCache results,
             SharedCopies copies,
-            Supplier<Catalog> catalog) {
+            Supplier<Catalog> catalog,
+            int maxSentKeyCount) {
+        this.maxSentKeyCount = maxSentKeyCount;
         this.writes = writes;
         this.results = results;
         this.copies = copies;
@@ -105,6 +107,7 @@ public final class ClusterSource implements PartitionedSource {
 
     /** Creates a source that adds its work to the counts of {@code original}. */
     private ClusterSource(ClusterSource original, Catalog fixedCatalog) {
+        maxSentKeyCount = original.maxSentKeyCount;
         writes = original.writes;
         servesQueries = original.servesQueries;
         results = original.results;
@@ -124,7 +127,8 @@ public final class ClusterSource implements PartitionedSource {
 
     /** Returns a source whose pages count in {@code memory} until they have been consumed. */
     public ClusterSource withMemory(MemoryContext memory) {
-        return new ClusterSource(transport, lookUps, context.withMemory(memory), writes, results, copies, catalog);
+        return new ClusterSource(
+                transport, lookUps, context.withMemory(memory), writes, results, copies, catalog, maxSentKeyCount);
     }
 
     /** Changes with the timestamps of their transactions, in no order. */
@@ -177,9 +181,7 @@ public final class ClusterSource implements PartitionedSource {
             return openLookUps(call, spec, timestamp);
         }
         if (findLongList(spec) instanceof LongKeyList list) {
-            Iterator<ReadSpec> parts = list.divideRead();
-            return Cursors.flatten(
-                    () -> parts.hasNext() ? openCursor(parts.next(), null, timestamp, false) : null, () -> {});
+            return list.readParts(part -> openCursor(part, null, timestamp, false));
         }
         return openCursor(spec, null, timestamp, false);
     }
@@ -208,9 +210,16 @@ public final class ClusterSource implements PartitionedSource {
         if (afterTimestamp == timestamp) {
             return UpdateCursor.of(List.of());
         }
-        return findLongList(spec) instanceof LongKeyList list
-                ? list.selectChanges(openCursor(list.removeCondition(), afterTimestamp, timestamp, false))
-                : openCursor(spec, afterTimestamp, timestamp, false);
+        return new KeyChangeReader(
+                        catalog.get().getTable(spec.tableId()),
+                        getPartitionCount(),
+                        maxSentKeyCount,
+                        catalog.get().hasReached(ClusterVersion.V0_6),
+                        context.memory(),
+                        part -> openCursor(part, afterTimestamp, timestamp, false),
+                        probe ->
+                                createCursor(startRead(probe, afterTimestamp, timestamp, false, NO_WRITE, null), false))
+                .readChanges(spec);
     }
 
     @Override
@@ -262,7 +271,7 @@ public final class ClusterSource implements PartitionedSource {
     /** A reader of one replica must see that replica's own rows. */
     private boolean usesSharedChanges(ReadSpec spec) {
         return context.replicaIndex() == null
-                && !(spec.condition() instanceof KeyCondition.Range)
+                && !(KeyCondition.removeHashes(spec.condition()) instanceof KeyCondition.Range)
                 && !(spec.condition() instanceof KeyCondition.Computed)
                 && !(spec.condition() instanceof KeyCondition.Equal equal
                         && equal.keys().size() > MAX_INTERACTIVE_KEY_COUNT)
@@ -303,7 +312,7 @@ public final class ClusterSource implements PartitionedSource {
         return openCursor(spec, afterTimestamp, timestamp, true);
     }
 
-    /** Returns how many rows workers examined for {@link #read}. */
+    /** Returns how many rows workers examined for {@link #read}, and to find out which keys have changed. */
     public long getScannedRowCount() {
         return scannedRowCount.get();
     }
@@ -423,7 +432,8 @@ public final class ClusterSource implements PartitionedSource {
             @Nullable IntPredicate isIncluded) {
         TableDefinition table = catalog.get().getTable(spec.tableId());
         int partitionCount = context.topology().get().getPartitionCount();
-        Set<Bytes> primaryKeys = findPrimaryKeys(spec, table);
+        Set<Bytes> primaryKeys =
+                afterTimestamp == null ? findPrimaryKeys(spec, table) : Updates.findPrimaryKeys(spec, table);
         Map<Integer, List<Bytes>> keysByPartition =
                 primaryKeys == null ? null : groupByPartition(primaryKeys, partitionCount);
         Collection<Integer> partitions =
@@ -485,6 +495,7 @@ public final class ClusterSource implements PartitionedSource {
         return switch (spec.condition()) {
             case KeyCondition.Equal _, KeyCondition.Computed _ ->
                 KeyCondition.countKeys(spec.condition()) > MAX_INTERACTIVE_KEY_COUNT;
+            case KeyCondition.Hashed _ -> true;
             case KeyCondition.Range _ -> false;
             case KeyCondition.All _ ->
                 afterTimestamp == null

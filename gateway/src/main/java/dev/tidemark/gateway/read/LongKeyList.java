@@ -2,11 +2,9 @@ package dev.tidemark.gateway.read;
 
 import com.google.common.collect.Iterators;
 import dev.tidemark.commit.change.RowLocalWrite;
-import dev.tidemark.commit.change.Updates;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
-import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -24,7 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,23 +83,10 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
         return new RowLocalWrite(steps, write.target(), write.minReferencedBytes());
     }
 
-    /** Returns the changes of {@link #spec}, given those of {@link #removeCondition}. */
-    UpdateCursor selectChanges(UpdateCursor allChanges) {
-        return Cursors.create(
-                () -> allChanges.next() instanceof List<Update> batch ? selectUpdates(batch) : null, allChanges::close);
-    }
-
-    private List<Update> selectUpdates(List<Update> batch) {
-        Stream<Update> selected = batch.stream().filter(update -> condition.matches(update.row()));
-        return spec.reduction() instanceof ReadSpec.Columns columns
-                ? selected.map(update -> new Update(columns.projectRow(update.row()), update.diff()))
-                        .toList()
-                : Updates.accumulate(spec, selected.toList());
-    }
-
-    /** Returns the read of whole rows with any key. A worker passes over all changes of a table anyway. */
-    ReadSpec removeCondition() {
-        return new ReadSpec(spec.tableId(), KeyCondition.ALL, spec.filter(), null);
+    /** Returns the results of {@link #divideRead} in turn, which {@code opener} reads. */
+    UpdateCursor readParts(Function<ReadSpec, UpdateCursor> opener) {
+        Iterator<ReadSpec> parts = divideRead();
+        return Cursors.flatten(() -> parts.hasNext() ? opener.apply(parts.next()) : null, () -> {});
     }
 
     /** Replaces the tests of membership that every row with one of the keys passes. */

@@ -8,13 +8,24 @@ import dev.tidemark.transport.Transport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's access to the workers. Any thread may use it. */
+/** A gateway's access to the workers. Any thread may use it. {@link KeyChangeReader} describes {@code maxSentKeyCount}. */
 public record WorkerClient(
-        ClusterClient cluster, Transport transport, ReplicaChooser chooser, LookUpClient lookUps, ReadCaches caches) {
-    public static WorkerClient create(int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches) {
+        ClusterClient cluster,
+        Transport transport,
+        ReplicaChooser chooser,
+        LookUpClient lookUps,
+        ReadCaches caches,
+        int maxSentKeyCount) {
+    public static WorkerClient create(
+            int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches, int maxSentKeyCount) {
         ReplicaChooser chooser = new ReplicaChooser(nodeId, cluster.platform());
         return new WorkerClient(
-                cluster, transport, chooser, new LookUpClient(transport, cluster.platform(), chooser), caches);
+                cluster,
+                transport,
+                chooser,
+                new LookUpClient(transport, cluster.platform(), chooser),
+                caches,
+                maxSentKeyCount);
     }
 
     /** Returns the stored tables. {@code replicaIndex} is the only replica of each partition to read from, or null for any. */
@@ -36,7 +47,8 @@ public record WorkerClient(
                 cluster.snapshots().getWrites(),
                 caches.results(),
                 caches.copies(),
-                catalog);
+                catalog,
+                maxSentKeyCount);
     }
 
     /** Returns the stored tables under the latest known catalog, for a reader that counts its own memory. */

@@ -31,6 +31,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.SequencerClient;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -103,6 +104,7 @@ public final class Stage {
 
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final ReadSet newKeys = new ReadSet();
+    private final ChangedKeyCollector changedKeys = new ChangedKeyCollector();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
     private final Set<Integer> newKeyPartitions = new TreeSet<>();
     /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
@@ -165,6 +167,7 @@ public final class Stage {
         if (validatedTimestamp != 0 && update.diff() > 0) {
             addUnvalidatedKey(update);
         }
+        changedKeys.addUpdate(update, catalog);
         ChunkData chunk = buffers.add(update);
         if (chunk != null) {
             unsentChunks.add(List.of(chunk));
@@ -173,8 +176,15 @@ public final class Stage {
         limitMemory();
     }
 
-    /** Adds the result of a worker. The next validation checks the whole stage, because its keys are not known. */
-    public void addChanges(EncodedChanges changes, Catalog catalog) {
+    /**
+     * Adds the result of a worker. The next validation checks the whole stage, because its keys are not known.
+     *
+     * @param scan the read whose rows the worker has evaluated
+     */
+    public void addChanges(EncodedChanges changes, ReadSpec scan, Catalog catalog) {
+        changes.keyBounds()
+                .keySet()
+                .forEach(tableId -> changedKeys.addEvaluatedChanges(tableId, changes, scan, catalog));
         byteWeight = EVALUATED_BYTE_WEIGHT;
         changes.newKeyBounds()
                 .forEach((tableId, bounds) ->
@@ -213,6 +223,7 @@ public final class Stage {
         }
         Verify.verify(primaryKeys != null, "the workers count no rows in a range from which they have returned some");
         long rowCount = Arrays.stream(rowCounts).sum();
+        changedKeys.addUnknownKeys(tableId);
         buffers.addChanges(
                 new EncodedChanges(List.of(), null, Map.of(tableId, primaryKeys), Map.of(), rowCount, List.of()),
                 _ -> {});
@@ -327,7 +338,12 @@ public final class Stage {
         }
         // The arrays of the buffers grow by doubling, and keep their size.
         peakBufferedBytes = Math.max(peakBufferedBytes, buffers.getBufferedBytes());
-        long changeBytes = 3 * peakBufferedBytes + pendingBytes + unvalidatedBytes - memory.getUsedBytes();
+        long changeBytes = 3 * peakBufferedBytes
+                + pendingBytes
+                + unvalidatedBytes
+                + newKeys.getSizeBytes()
+                + changedKeys.getHeapBytes()
+                - memory.getUsedBytes();
         if (Math.abs(changeBytes) >= RESERVATION_STEP_BYTES) {
             memory.reserveBytes(changeBytes);
         }
@@ -394,7 +410,8 @@ public final class Stage {
             beginSecondPart();
         }
         flushChunks(chunkBytes / 2);
-        return new CommitRequest.StageCommit(id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks());
+        return new CommitRequest.StageCommit(
+                id, chunkCount, buffers.getKeyBounds(), buffers.copyChunks(), changedKeys.listChangedKeys());
     }
 
     private void clearUnvalidatedKeys() {

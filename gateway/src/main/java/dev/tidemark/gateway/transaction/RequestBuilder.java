@@ -20,6 +20,9 @@ import dev.tidemark.commit.protocol.QueueHead;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.KeySummary;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.ArrayList;
@@ -120,7 +123,7 @@ final class RequestBuilder {
             @Nullable QueueHead head,
             Map<ReadSpec, QueueHead.Refill> refills) {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
-        List<ReadSpec> validated = liveTransaction.listStreamedReads();
+        List<ReadSpec> validated = summarizeReads(liveTransaction.listStreamedReads(), evaluator);
         if (liveTransaction.isSmall() && folding != Folding.NONE) {
             return new CommitRequest.Reads(
                     folding,
@@ -132,7 +135,34 @@ final class RequestBuilder {
         }
 
         return new CommitRequest.Reads(
-                folding, CarriedReads.EMPTY, evaluator.collectStatementReads().toSpecs(), validated);
+                folding,
+                CarriedReads.EMPTY,
+                summarizeReads(evaluator.collectStatementReads().toSpecs(), evaluator),
+                validated);
+    }
+
+    /** Replaces long lists of keys by their hashes. A sequencer below {@link ClusterVersion#V0_6} gets ranges in place of any hashes. */
+    private static List<ReadSpec> summarizeReads(List<ReadSpec> specs, StepEvaluator evaluator) {
+        if (specs.isEmpty()) {
+            return specs;
+        }
+        boolean allowsHashes = evaluator.getLiveTransaction().getCatalog().hasReached(ClusterVersion.V0_6);
+        int maxKeyCount = evaluator.getLimits().getMaxListedKeyCount();
+        return specs.stream()
+                .map(spec -> spec.withCondition(
+                        allowsHashes
+                                ? hashKeys(spec.condition(), maxKeyCount)
+                                : KeyCondition.removeHashes(spec.condition())))
+                .toList();
+    }
+
+    private static KeyCondition hashKeys(KeyCondition condition, int maxKeyCount) {
+        if (!(condition instanceof KeyCondition.Equal equal) || equal.keys().size() <= maxKeyCount) {
+            return condition;
+        }
+        KeySummary summary = new KeySummary(equal.columns(), 0, 0);
+        summary.addKeys(equal);
+        return summary.toCondition();
     }
 
     private static @Nullable Effect findEffect(LiveStatement statement, boolean hasSucceeded) {

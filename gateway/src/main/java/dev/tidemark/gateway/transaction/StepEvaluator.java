@@ -477,15 +477,16 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     @Override
     public StageableScan openScan(ReadSpec spec, long timestamp) {
         RowScan scan = state.getSource().openScan(spec, timestamp);
-        return new StageableScan(scan, (write, listener) -> stageRemainingRows(scan, write, listener));
+        return new StageableScan(scan, (write, listener) -> stageRemainingRows(scan, spec, write, listener));
     }
 
-    private UpdateCursor stageRemainingRows(RowScan scan, RowLocalWrite write, Consumer<EncodedChanges> listener) {
+    private UpdateCursor stageRemainingRows(
+            RowScan scan, ReadSpec spec, RowLocalWrite write, Consumer<EncodedChanges> listener) {
         SpillQueue unevaluatedRows = new SpillQueue();
         try {
             scan.evaluateRemainingPages(write, page -> {
                 EncodedChanges changes = Objects.requireNonNull(page.changes());
-                openStage().addChanges(changes, liveTransaction.getCatalog());
+                openStage().addChanges(changes, spec, liveTransaction.getCatalog());
                 listener.accept(changes);
                 page.updates().forEach(unevaluatedRows::add);
             });

@@ -32,7 +32,7 @@ public record TransactionServices(
             Transport transport,
             ReadCaches caches) {
         Platform platform = cluster.platform();
-        WorkerClient workers = WorkerClient.create(nodeId, cluster, transport, caches);
+        WorkerClient workers = WorkerClient.create(nodeId, cluster, transport, caches, limits.getMaxSentKeyCount());
         return new TransactionServices(
                 resources,
                 cluster,

@@ -9,6 +9,7 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.RowSelector;
@@ -21,6 +22,7 @@ import dev.tidemark.sql.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,7 +54,8 @@ class LongKeyListTest {
                         .mapToInt(part -> Codec.of(ReadSpec.class).encode(part).length)
                         .sum())
                 .isLessThan(wholeBytes * 3 / 4);
-        assertThat(Codec.of(ReadSpec.class).encode(list.removeCondition())).hasSizeLessThan(100);
+        assertThat(Codec.of(ReadSpec.class).encode(list.spec().withCondition(KeyCondition.ALL)))
+                .hasSizeLessThan(100);
         RowLocalWrite write = new RowLocalWrite(List.of(new RowLocalWrite.Step(spec.filter(), true)), TABLE, 0);
         assertThat(Codec.of(RowLocalWrite.class).encode(list.simplifyWrite(write)))
                 .hasSizeLessThan(1000);
@@ -77,13 +80,30 @@ class LongKeyListTest {
 
             assertThat(Streams.stream(list.divideRead()).flatMap(part -> selectRows(part, rows).stream()))
                     .containsExactlyInAnyOrderElementsOf(expected);
-            List<Row> changedRows = new ArrayList<>();
-            list.selectChanges(UpdateCursor.of(selectRows(list.removeCondition(), rows).stream()
-                            .map(row -> new Update(row, 1))
-                            .toList()))
-                    .drain(update -> changedRows.add(update.row()));
-            assertThat(changedRows).isEqualTo(expected);
+            for (long estimate : List.of(0L, 1_000_000L)) {
+                assertThat(readInsertions(spec, rows, estimate)).containsExactlyInAnyOrderElementsOf(expected);
+            }
         }
+    }
+
+    /** Reads the changes of {@code spec} from workers that have inserted {@code rows}, and estimate {@code estimate} changes. */
+    private static List<Row> readInsertions(ReadSpec spec, List<Row> rows, long estimate) {
+        Function<ReadSpec, UpdateCursor> workers = request -> {
+            assertThat(KeyCondition.countKeys(request.condition()))
+                    .isLessThanOrEqualTo(estimate == 0 ? rows.size() : 8192);
+            Stream<Row> selected = selectRows(request, rows).stream();
+            Stream<Row> result = switch (request.reduction()) {
+                case ReadSpec.Estimate _ -> Stream.of(Row.of(estimate));
+                case ReadSpec.Columns columns -> selected.map(columns::projectRow);
+                case null, default -> selected;
+            };
+            return UpdateCursor.of(result.map(row -> new Update(row, 1)).toList());
+        };
+        List<Row> changedRows = new ArrayList<>();
+        new KeyChangeReader(TABLE, 4, 1024, true, MemoryContext.UNTRACKED, workers, workers)
+                .readChanges(spec)
+                .drain(update -> changedRows.add(update.row()));
+        return changedRows;
     }
 
     @Test

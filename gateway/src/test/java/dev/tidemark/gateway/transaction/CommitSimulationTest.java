@@ -12,6 +12,7 @@ import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
+import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.gateway.view.SimulatedMaintainer;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -87,6 +89,39 @@ class CommitSimulationTest {
                 1_000, seed -> simulate(new SimulatedPlatform(seed), 0.3, true).getMetrics());
     }
 
+    /** From 0.6.0 on, long lists of keys are hashed, in read sets and in staged commits. Every fourth cluster stays below that version. */
+    @Test
+    void batchesOfKeysAreSerializable() {
+        LongAdder hashedReadCount = new LongAdder();
+        LongAdder hashedStageCount = new LongAdder();
+        SimulationSeeds.runSeeds(600, seed -> {
+            SimulatedPlatform platform = new SimulatedPlatform(seed);
+            SplittableRandom random = platform.getRandom();
+            boolean raisesVersion = seed % 4 != 0;
+            SimulatedCluster cluster =
+                    SimulatedCluster.createWithRandomShards(platform, random.nextBoolean() ? 1 << 20 : 8_000);
+            cluster.setShortPageProbability(random.nextBoolean() ? 0.1 : 0.9);
+            cluster.setCommitListener(request -> {
+                boolean hashesReads = request.listDependencies().stream()
+                        .anyMatch(spec -> spec.condition() instanceof KeyCondition.Hashed);
+                boolean hashesStage = request.stage() != null
+                        && !request.stage().changedKeys().isEmpty();
+                hashedReadCount.add(hashesReads ? 1 : 0);
+                hashedStageCount.add(hashesStage ? 1 : 0);
+                assertThat(raisesVersion || !(hashesReads || hashesStage))
+                        .as("no hashes below version 0.6")
+                        .isTrue();
+            });
+            RequestLimits limits = new RequestLimits(random.nextInt(1, 12), 1 << 20, random.nextInt(16, 256));
+            runClients(platform, cluster, limits, new KeyedBatches(), random.nextBoolean(), raisesVersion);
+            return cluster.getMetrics();
+        });
+
+        if (!SimulationSeeds.isReplay()) {
+            assertThat(List.of(hashedReadCount.sum(), hashedStageCount.sum())).allMatch(count -> count > 1_000);
+        }
+    }
+
     @Test
     void seedDeterminesTheLog() {
         for (long seed = 0; seed < 10; seed++) {
@@ -109,13 +144,34 @@ class CommitSimulationTest {
         RequestLimits limits = platform.drawChance(0.3)
                 ? RequestLimits.DEFAULT
                 : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
+        runClients(platform, cluster, limits, OperationSource.TABLES, isInteractive, false);
+        return cluster;
+    }
+
+    private static void runClients(
+            SimulatedPlatform platform,
+            SimulatedCluster cluster,
+            RequestLimits limits,
+            OperationSource source,
+            boolean isInteractive,
+            boolean raisesVersion) {
+        SplittableRandom random = platform.getRandom();
         SimulatedHistory history = new SimulatedHistory();
         List<SimulatedClient> clients = IntStream.range(0, CLIENT_COUNT)
-                .mapToObj(index -> new SimulatedClient("client" + index, platform, cluster, limits, history))
+                .mapToObj(index -> new SimulatedClient(
+                        "client" + index,
+                        platform,
+                        cluster,
+                        new SimulatedGateway(platform, cluster, limits, SimulatedClient.PLANS),
+                        history,
+                        source))
                 .toList();
         SimulatedClient administrator = new SimulatedClient("administrator", platform, cluster, limits, history);
         platform.runInBackground(() -> {
             LedgerModel.SCHEMA.forEach(administrator::executeDdl);
+            if (raisesVersion) {
+                administrator.raiseVersion();
+            }
             clients.forEach(SimulatedClient::connect);
         });
         platform.runUntilIdle(TIMEOUT_NANOS);
@@ -146,7 +202,6 @@ class CommitSimulationTest {
         platform.runUntilIdle(TIMEOUT_NANOS);
 
         verifyFinalState(cluster, history);
-        return cluster;
     }
 
     static void verifyFinalState(SimulatedCluster cluster, SimulatedHistory history) {

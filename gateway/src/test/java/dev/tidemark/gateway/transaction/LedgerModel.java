@@ -27,7 +27,7 @@ final class LedgerModel {
             "CREATE INDEX ON holds (account_id)",
             "CREATE TABLE audit (branch bigint, balance bigint)");
 
-    private static final int ID_COUNT = 24;
+    static final int ID_COUNT = 24;
     private static final int BRANCH_COUNT = 4;
     private static final int IN_PLACE_SHAPE_COUNT = 4;
     private static final int WRITE_SHAPE_COUNT = 16;
@@ -372,7 +372,7 @@ final class LedgerModel {
         return accounts.stream().filter(predicate);
     }
 
-    private List<Row> replace(List<Account> oldAccounts, List<Account> newAccounts) {
+    List<Row> replace(List<Account> oldAccounts, List<Account> newAccounts) {
         accounts = Stream.concat(selectAccounts(account -> !oldAccounts.contains(account)), newAccounts.stream())
                 .toList();
         List<Long> codes =

@@ -14,6 +14,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
@@ -51,7 +52,7 @@ final class SimulatedClient {
             new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null, null);
 
     /** The simulations without views have the same tables, so they share plans. */
-    private static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
+    static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
 
     private static final Map<String, List<LockingClauses.Plan>> LOCK_PLANS = new ConcurrentHashMap<>();
 
@@ -119,6 +120,17 @@ final class SimulatedClient {
             }
             history.recordCommit(report.timestamps().getFirst(), List.of(), List.of());
         }
+    }
+
+    /** Raises the cluster to the highest version that this release supports. */
+    void raiseVersion() {
+        Catalog raised = coordinator
+                .refreshCatalog(new Cancellation())
+                .withNextVersion()
+                .withClusterVersion(VersionRange.SUPPORTED.max());
+        CommitReport report = coordinator.changeCatalog(
+                raised, List.of(), new TransactionId.Session(name, ++transactionCount), 0, new Cancellation());
+        history.recordCommit(report.timestamps().getFirst(), List.of(), List.of());
     }
 
     void connect() {

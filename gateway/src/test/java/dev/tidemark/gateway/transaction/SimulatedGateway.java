@@ -2,12 +2,14 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.gateway.read.ReadCaches;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** What the clients of one simulated gateway share: the caches of changes and results, and the plans, which remember the progress of views. */
 final class SimulatedGateway {
@@ -17,6 +19,7 @@ final class SimulatedGateway {
     private final Map<String, ExecutablePlan> plans;
     private final ReadCaches caches;
     private final SequenceClient sequences;
+    private Supplier<QueryResources> resources = QueryResources::createStandalone;
 
     SimulatedGateway(
             SimulatedPlatform platform,
@@ -35,6 +38,11 @@ final class SimulatedGateway {
         return plans;
     }
 
+    /** Gives each later coordinator {@code heapBytes}, from which the limits of its joins follow. */
+    void setHeapBytes(long heapBytes) {
+        resources = () -> QueryResources.create(heapBytes, QueryExecutors.INLINE);
+    }
+
     long getCacheHitCount() {
         return caches.results().getHitCount();
     }
@@ -48,6 +56,6 @@ final class SimulatedGateway {
         ClusterClient own = ClusterClient.create(platform, cluster);
         ClusterClient client = new ClusterClient(
                 platform, cluster, own.snapshots(), own.sequencer(), sequences, own.holds(), own.shutdown());
-        return TransactionServices.create(0, limits, QueryResources.createStandalone(), client, cluster, caches);
+        return TransactionServices.create(0, limits, resources.get(), client, cluster, caches);
     }
 }

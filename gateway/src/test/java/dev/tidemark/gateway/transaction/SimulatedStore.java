@@ -52,9 +52,15 @@ final class SimulatedStore {
     private int rangeCount;
     private int hiddenTableReadCount;
     private int historyReadCount;
+    private boolean hasExactChangeCounts;
 
     SimulatedStore(int partitionCount) {
         this.partitionCount = partitionCount;
+    }
+
+    /** Otherwise half of the estimates of the number of changes are 0. */
+    void enableExactChangeCounts() {
+        hasExactChangeCounts = true;
     }
 
     long getLastTimestamp() {
@@ -261,6 +267,10 @@ final class SimulatedStore {
         });
         if (request.spec().reduction() instanceof ReadSpec.CopyEnd) {
             return List.of();
+        }
+        if (request.spec().reduction() instanceof ReadSpec.Estimate && request.afterTimestamp() != null) {
+            boolean isExact = hasExactChangeCounts || HashCommon.mix(request.timestamp()) % 2 == 0;
+            return List.of(new Update(Row.of(isExact ? (long) updates.size() : 0L), 1));
         }
         if (request.spec().reduction() instanceof ReadSpec.Estimate) {
             // No result may depend on an estimate, so these are arbitrary.

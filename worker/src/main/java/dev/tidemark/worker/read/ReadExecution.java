@@ -2,6 +2,7 @@ package dev.tidemark.worker.read;
 
 import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
@@ -137,6 +138,10 @@ final class ReadExecution {
         Long afterTimestamp = request.afterTimestamp();
         if (afterTimestamp == null) {
             return readSnapshot(replica, table, token);
+        }
+        if (request.spec().reduction() instanceof ReadSpec.Estimate) {
+            page.appendRow(Row.of(table.getHistory().estimateChangeCount(afterTimestamp, request.timestamp())), 1, 0);
+            return null;
         }
         if (token == null ? !request.withTimestamps() : token.keyspaceId() != table.getHistoryId()) {
             ReadPath path = selectPath(replica, table, afterTimestamp, token);

@@ -198,7 +198,7 @@ final class ReadPathSelector {
 
     private static List<KeyRange> getRanges(KeyCondition condition) {
         return switch (condition) {
-            case KeyCondition.All _, KeyCondition.Computed _ -> List.of(KeyRange.ALL);
+            case KeyCondition.All _, KeyCondition.Computed _, KeyCondition.Hashed _ -> List.of(KeyRange.ALL);
             case KeyCondition.Equal equal -> createPrefixRanges(new ArrayList<>(equal.keys()));
             case KeyCondition.Range range -> List.of(new KeyRange(range.lower(), range.upper()));
         };
@@ -233,7 +233,7 @@ final class ReadPathSelector {
 
     private static boolean covers(List<Integer> keyColumns, KeyCondition condition) {
         List<Integer> columns = condition.getColumns();
-        return !(condition instanceof KeyCondition.Computed)
+        return !(condition instanceof KeyCondition.Computed || condition instanceof KeyCondition.Hashed)
                 && columns.size() <= keyColumns.size()
                 && keyColumns.subList(0, columns.size()).equals(columns);
     }

@@ -80,7 +80,7 @@ final class StageValidator {
     }
 
     private @Nullable Row findDuplicate(PartitionReplica replica) {
-        if (afterTimestamp > 0 && afterTimestamp >= replica.getSince()) {
+        if (afterTimestamp > 0 && afterTimestamp >= replica.getSince() && hasFewerChangesThanStage()) {
             checkChangedKeys();
             // The history may have been discarded while it was read.
             if (afterTimestamp >= replica.getSince()) {
@@ -93,6 +93,11 @@ final class StageValidator {
             checkSum(sums);
         }
         return duplicate;
+    }
+
+    private boolean hasFewerChangesThanStage() {
+        return table.getHistory().estimateChangeCount(afterTimestamp, storedRows.getTimestamp())
+                <= stage.getEntryCount();
     }
 
     private void checkChangedKeys() {

@@ -195,7 +195,7 @@ record RandomReads(Random random, RandomHistory history) {
 
     private static KeyCondition moveToFirstColumn(KeyCondition condition) {
         return switch (condition) {
-            case KeyCondition.All _, KeyCondition.Computed _ -> KeyCondition.ALL;
+            case KeyCondition.All _, KeyCondition.Computed _, KeyCondition.Hashed _ -> KeyCondition.ALL;
             case KeyCondition.Equal equal -> new KeyCondition.Equal(List.of(0), equal.keys());
             case KeyCondition.Range range -> new KeyCondition.Range(List.of(0), range.lower(), range.upper());
         };
