@@ -123,8 +123,8 @@ final class ExpressionBinder {
             case ExpressionNode.Between between -> bindBetween(between);
             case ExpressionNode.InList in -> bindInList(in);
             case ExpressionNode.Quantified quantified ->
-                quantified.right() instanceof ExpressionNode.Subquery subquery
-                        ? new SubqueryBinder(this).bindQuantified(quantified, subquery.query())
+                SubqueryBinder.findQuantifiedQuery(quantified) instanceof QueryNode query
+                        ? new SubqueryBinder(this).bindQuantified(quantified, query)
                         : functions.resolveQuantifiedOperator(
                                 quantified.operator(),
                                 bind(quantified.left()),

@@ -25,6 +25,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the subqueries of an expression. Each becomes an expression over {@link DeferredColumns}. */
 final class SubqueryBinder {
@@ -101,6 +102,17 @@ final class SubqueryBinder {
                 List.of(new AggregateCall("array_agg", List.of(element), false, null, array.type(), subquery.order())
                         .withInputOrder(rows.order()))));
         return new Expression.Coalesce(List.of(array, new Constant(Row.EMPTY, array.type())), array.type());
+    }
+
+    /** Returns the query with whose rows {@code node} compares, if any. An array of those rows would be searched once for each left value. */
+    static @Nullable QueryNode findQuantifiedQuery(ExpressionNode.Quantified node) {
+        return switch (node.right()) {
+            case ExpressionNode.Subquery subquery -> subquery.query();
+            case ExpressionNode.ArraySubquery array
+            when node.operator().equals(node.isAll() ? "<>" : "=")
+                    && !(node.left() instanceof ExpressionNode.RowConstructor) -> array.query();
+            default -> null;
+        };
     }
 
     /**

@@ -82,6 +82,15 @@ class OptimizerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"= ANY, IN", "<> ALL, NOT IN"})
+    void comparisonWithAnArrayOfRowsIsPlannedAsASubquery(String quantifier, String membership) {
+        String rows = "(SELECT shipment_id FROM holds ORDER BY id LIMIT 100)";
+
+        assertThat(fixture.explainStatement("DELETE FROM shipments WHERE id " + quantifier + " (ARRAY" + rows + ")"))
+                .isEqualTo(fixture.explainStatement("DELETE FROM shipments WHERE id " + membership + " " + rows));
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         SELECT * FROM holds ORDER BY created_at DESC LIMIT 5                     | Ordered scan on holds using holds_created_at_idx | first rows only
         SELECT * FROM stops WHERE truck_id = 1 ORDER BY position LIMIT 5         | Ordered scan on stops using stops_pkey           | Key: truck_id = 1

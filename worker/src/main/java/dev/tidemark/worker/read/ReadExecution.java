@@ -175,7 +175,27 @@ final class ReadExecution {
         if (needsLongSort) {
             return token;
         }
-        path = PrefixEnumerator.dividePath(table, path, request.spec(), timestamp);
+        PrefixEnumerator enumerator = PrefixEnumerator.tryCreate(table, path, request.spec(), timestamp);
+        if (enumerator == null) {
+            return readPath(replica, table, path, token);
+        }
+        long startNanos = System.nanoTime();
+        ReadPath divided = enumerator.dividePath(token == null, isInline);
+        needsLongSort = divided == null;
+        if (divided == null) {
+            return token;
+        }
+        // Even if every page must enumerate again, at least half of its time goes to rows.
+        page.extendTimeSlice(isInline ? 0 : 2 * (System.nanoTime() - startNanos));
+        PageToken next = readPath(replica, table, divided, token);
+        if (token != null && next == null) {
+            enumerator.finishRead();
+        }
+        return next;
+    }
+
+    private @Nullable PageToken readPath(
+            PartitionReplica replica, StoredTable table, ReadPath path, @Nullable PageToken token) {
         if (request.spec().reduction() instanceof ReadSpec.Estimate estimate) {
             new RowEstimator(table, path, page).addEstimate(estimate);
             return null;

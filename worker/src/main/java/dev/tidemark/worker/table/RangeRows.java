@@ -11,6 +11,7 @@ import dev.tidemark.worker.store.RowRangeMatcher;
 import dev.tidemark.worker.store.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -25,11 +26,14 @@ public final class RangeRows implements AutoCloseable {
     /** A look-up through the index costs about as much as scanning this many rows. */
     private static final int SCANNED_ROWS_PER_LOOK_UP = 8;
 
-    /** Each page of the history sorts the keys again, so more of them are found by a scan of the table. */
+    /** The sorted keys stay in memory, so more of them are found by a scan of the table. */
     private static final int MAX_SORTED_KEY_COUNT = 1 << 16;
 
     private static final int MAX_SORTED_KEY_BYTES = 8 << 20;
 
+    private static final int KEY_OVERHEAD_BYTES = 24;
+
+    private final PageSetups setups;
     private final RangeDeletion deletion;
     private final long timestamp;
     private final RetainedLayers rows;
@@ -38,6 +42,17 @@ public final class RangeRows implements AutoCloseable {
     private final @Nullable DeltaTarget source;
 
     private final @Nullable RetainedLayers sourceLayers;
+
+    /** The primary keys that the index has in the range, or null if the table must be scanned instead. */
+    private record SortedKeys(@Nullable List<byte[]> keys) {}
+
+    /** Identifies those of the committed deletion at {@code timestamp}. */
+    private record SetupKey(long timestamp) implements PageSetups.Key<SortedKeys> {
+        @Override
+        public Class<SortedKeys> getValueType() {
+            return SortedKeys.class;
+        }
+    }
 
     /** Receives primary keys in ascending order. */
     public interface Visitor {
@@ -51,6 +66,7 @@ public final class RangeRows implements AutoCloseable {
      * @throws CancellationException if it has been dropped
      */
     public RangeRows(StoredTable table, RangeDeletion deletion, long timestamp) {
+        setups = table.getPageSetups();
         this.deletion = deletion;
         this.timestamp = timestamp;
         rows = table.retainLayers(table.getKeyspace());
@@ -64,9 +80,15 @@ public final class RangeRows implements AutoCloseable {
         RowRangeMatcher matcher = new RowRangeMatcher(deletion);
         KeyBounds bounds = deletion.primaryKeys();
         Bytes start = Comparators.max(Bytes.wrap(firstKey), bounds.minKey());
-        List<byte[]> sortedKeys = isSparse(snapshot) ? sortKeys(new KeyBounds(start, bounds.maxKey())) : null;
+        List<byte[]> sortedKeys = isSparse(snapshot) ? findSortedKeys() : null;
         if (sortedKeys != null) {
-            return sortedKeys.stream()
+            // No key compares as equal, so the search ends at the first that is not below start.
+            int startIndex = -1
+                    - Collections.binarySearch(
+                            sortedKeys,
+                            start.getArray(),
+                            (key, lower) -> Arrays.compareUnsigned(key, lower) < 0 ? -1 : 1);
+            return sortedKeys.subList(startIndex, sortedKeys.size()).stream()
                     .filter(key -> !visitor.visitKey(
                             key, snapshot.get(key) instanceof byte[] row && matcher.matchesRow(row) ? row : null))
                     .findFirst()
@@ -120,6 +142,28 @@ public final class RangeRows implements AutoCloseable {
                 && snapshot.estimateKeyCount(
                                 bounds.minKey().getArray(), bounds.maxKey().getArray())
                         > SCANNED_ROWS_PER_LOOK_UP * deletion.rowCount();
+    }
+
+    /** The rows that a committed deletion has removed are read page by page, so their keys are sorted only once. */
+    private @Nullable List<byte[]> findSortedKeys() {
+        if (timestamp != deletion.timestamp() - 1) {
+            return sortKeys(deletion.primaryKeys());
+        }
+        SetupKey setupKey = new SetupKey(deletion.timestamp());
+        if (setups.findValue(setupKey) instanceof SortedKeys known) {
+            return known.keys();
+        }
+        List<byte[]> keys = sortKeys(deletion.primaryKeys());
+        if (keys == null
+                || !setups.tryRetainValue(
+                        setupKey,
+                        new SortedKeys(keys),
+                        keys.stream()
+                                .mapToInt(key -> KEY_OVERHEAD_BYTES + key.length)
+                                .sum())) {
+            setups.tryRetainValue(setupKey, new SortedKeys(null), 0);
+        }
+        return keys;
     }
 
     /** Returns the primary keys within {@code bounds} that the index has in the range, or null if they are too large to sort. */

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredTable implements DeltaTarget {
     private static final int MAX_UNFINISHED_DELETION_COUNT = 8;
 
+    private final PageSetups pageSetups = new PageSetups();
     private final TableDefinition definition;
     private final Keyspace rows;
     private final ChangeHistory history;
@@ -89,6 +90,10 @@ public final class StoredTable implements DeltaTarget {
     @Override
     public Keyspace getKeyspace() {
         return rows;
+    }
+
+    public PageSetups getPageSetups() {
+        return pageSetups;
     }
 
     public ChangeHistory getHistory() {

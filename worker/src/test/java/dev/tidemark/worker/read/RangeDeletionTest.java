@@ -19,10 +19,13 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Conditions;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
@@ -86,6 +89,50 @@ class RangeDeletionTest {
     @AfterEach
     void closeReplica() throws IOException {
         replica.close();
+    }
+
+    @Test
+    void pagesOfADeletionThroughAnIndexSortItsKeysOnce() {
+        writeItems(LongStream.range(0, 500)
+                .mapToObj(index -> Row.of(40 * index, 0L, -1 - index * 7 % 500, "old"))
+                .toList());
+        replica.getReplica().writeCheckpoint();
+        long timestamp = deleteRange(selectAmountsBelow(0));
+        List<Long> deletedIds = new ArrayList<>();
+        int pageCount = 0;
+
+        for (Bytes token = Bytes.EMPTY; token != null; pageCount++) {
+            WorkerProtocol.Rows page =
+                    replica.readPage(ReadSpec.of(ITEMS_ID, KeyCondition.ALL), token, timestamp - 1, timestamp, true);
+            page.updates().forEach(update -> deletedIds.add(update.row().getLong(ID)));
+            token = page.unfinished().isEmpty()
+                    ? null
+                    : page.unfinished().getFirst().token();
+        }
+
+        assertThat(deletedIds)
+                .isEqualTo(
+                        LongStream.range(0, 500).mapToObj(index -> 40 * index).toList());
+        assertThat(pageCount).isBetween(10, 20);
+        assertThat(getTable().getPageSetups().getMissCount()).isEqualTo(1);
+    }
+
+    @Test
+    void pagesOfASkipScanShareTheirRanges() {
+        List<Integer> columns = List.of(CATEGORY, AMOUNT);
+        applyEntry(TestSchema.createCatalogChange(
+                ITEMS.withIndexes(List.of(new TableDefinition.Index(AGGREGATE_ID + 1, "both", columns)))));
+        Conditions.waitUntil(() -> replica.getReplica().getKeyspaces().stream().noneMatch(Keyspace::isBuilding));
+        applyEntry();
+        Expression filter = new Expression.Comparison(
+                ComparisonOperator.LESS,
+                new Expression.Column(AMOUNT, SqlType.INT8),
+                new Expression.Constant(1_000L, SqlType.INT8));
+        KeyCondition all = new KeyCondition.Range(columns, KeyRange.ALL.lower(), KeyRange.ALL.upper());
+
+        assertThat(readRows(new ReadSpec(ITEMS_ID, all, filter, null)))
+                .containsExactlyInAnyOrderElementsOf(items.headMap(1_000L).values());
+        assertThat(getTable().getPageSetups().getMissCount()).isEqualTo(1);
     }
 
     @Test
