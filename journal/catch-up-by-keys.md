@@ -19,6 +19,8 @@ One structure, `KeySummary`, holds a growing set of keys: first the keys, then t
 | Reservations | Defer a staged commit only if its hashes meet the holder's reads |
 | Validation of a stage | Checks the whole stage again if that is smaller than the changes since the last validation |
 
+Hashes past 2 MiB count in the memory of their statement, and give way to the range when memory is scarce, so a large load still streams. A query in a transaction keeps no more than that.
+
 A false match costs one mismatch. Between two sets of a million keys its probability is 2^-24.
 
 Below cluster version 0.6 a request has ranges in place of hashes, and large reads of changes always list the changed keys.

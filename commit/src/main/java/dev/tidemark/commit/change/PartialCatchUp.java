@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** What the {@link PartialPass}es of a staged transaction share. No statement may be added or undone. Not thread-safe. */
 final class PartialCatchUp {
     private final UpdateLog log = new UpdateLog();
-    /** Covers the inserted keys that the gateway checks itself. */
-    private final ReadSet probedKeys = new ReadSet();
+    /** Covers the inserted keys that the gateway checks itself. Their updates are counted, and are far larger. */
+    private final ReadSet probedKeys = new ReadSet(MemoryContext.UNTRACKED);
 
     private final List<LiveStatement> statements;
     private final TransactionHost host;

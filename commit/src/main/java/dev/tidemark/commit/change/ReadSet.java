@@ -4,6 +4,7 @@ import dev.tidemark.commit.format.KeyBounds;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Codec;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.KeyHashes;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that a transaction depends on, without their rows. Equality reads that differ only in their keys are merged,
@@ -30,8 +32,11 @@ public final class ReadSet {
     private static final int MAX_KEY_BYTES = 1 << 20;
     private static final int SPEC_OVERHEAD_BYTES = 256;
 
-    /** Past this size of all reads, a set of hashes that grows is replaced by its range. */
-    private static final long MAX_HASH_BYTES = 4L * Long.BYTES * KeyHashes.MAX_COUNT;
+    /** Past this size of all reads, a set of hashes that grows is replaced by its range, unless {@link #memory} has room for it. */
+    private static final long MAX_UNCOUNTED_BYTES = 2 << 20;
+
+    /** The same whatever the room. It bounds the size of a commit request. */
+    private static final long MAX_COUNTED_BYTES = 4L * Long.BYTES * KeyHashes.MAX_COUNT;
 
     private static final Codec<ReadSpec> SPEC_CODEC = Codec.of(ReadSpec.class);
 
@@ -40,6 +45,19 @@ public final class ReadSet {
 
     /** See {@link #getSizeBytes}. */
     private long sizeBytes;
+
+    private final @Nullable MemoryContext memory;
+    private long countedBytes;
+
+    /** Creates a set whose hashes stay small. */
+    public ReadSet() {
+        memory = null;
+    }
+
+    /** Creates a set for the keys of large batches. Its size past {@link #MAX_UNCOUNTED_BYTES} counts in {@code memory} until that is closed. */
+    public ReadSet(MemoryContext memory) {
+        this.memory = memory;
+    }
 
     public synchronized void add(ReadSpec spec) {
         ReadSpec selection = new ReadSpec(
@@ -61,10 +79,17 @@ public final class ReadSet {
     private void growKeySet(KeySummary keySet, Consumer<KeySummary> addition) {
         sizeBytes -= keySet.estimateHeapBytes();
         addition.accept(keySet);
-        if (sizeBytes + keySet.estimateHeapBytes() > MAX_HASH_BYTES) {
+        long newBytes = sizeBytes + keySet.estimateHeapBytes();
+        if (newBytes > MAX_UNCOUNTED_BYTES + countedBytes
+                && (memory == null || newBytes > MAX_COUNTED_BYTES || memory.isUnderPressure())) {
             keySet.discardHashes();
         }
         sizeBytes += keySet.estimateHeapBytes();
+        long excessBytes = Math.max(0, sizeBytes - MAX_UNCOUNTED_BYTES);
+        if (memory != null && excessBytes != countedBytes) {
+            memory.addBytes(excessBytes - countedBytes);
+            countedBytes = excessBytes;
+        }
     }
 
     /** Counts {@code spec}, and returns an equal one that takes about twice its encoded size, because its arrays are not decoded. */
@@ -75,7 +100,7 @@ public final class ReadSet {
     }
 
     /** Returns the heap size of the reads, without those of {@link #addAll}. */
-    public synchronized long getSizeBytes() {
+    synchronized long getSizeBytes() {
         return sizeBytes;
     }
 

@@ -53,7 +53,7 @@ final class RecordingSource implements DataSource {
     private final SizeBudget queryBudget;
     private final int maxAggregateKeyCount;
     private final MemoryContext memory;
-    private ReadSet uncarriedReads = new ReadSet();
+    private ReadSet uncarriedReads;
     private long currentTimestamp;
 
     private final Set<ExecutablePlan> queryPlans = new ReferenceArraySet<>();
@@ -71,6 +71,7 @@ final class RecordingSource implements DataSource {
             boolean mustStaySmall) {
         remote = host.getSource();
         memory = host.getDataflowLimits().memory();
+        uncarriedReads = new ReadSet(memory);
         this.catalog = catalog;
         budget = host.getLimits().createBudget();
         queryBudget = host.getLimits().createQueryBudget();
@@ -81,7 +82,7 @@ final class RecordingSource implements DataSource {
     }
 
     ReadSet collectReads() {
-        ReadSet reads = new ReadSet();
+        ReadSet reads = new ReadSet(MemoryContext.UNTRACKED);
         reads.addAll(uncarriedReads);
         workingSet.toReads().stream()
                 .map(CarriedRead::spec)

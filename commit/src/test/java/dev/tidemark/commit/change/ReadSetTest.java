@@ -2,8 +2,11 @@ package dev.tidemark.commit.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
 import java.util.List;
@@ -56,8 +59,28 @@ class ReadSetTest {
                                 .containsExactly(false, true, true, false));
     }
 
+    @Test
+    void hashesCountInMemoryAndWidenWhenItIsScarce() {
+        MemoryPool pool = new MemoryPool(64 << 20);
+        try (MemoryContext memory = pool.openContext(Cancellation::new, 1_000)) {
+            ReadSet reads = addKeys(new ReadSet(memory), LongStream.range(0, 600_000));
+
+            assertThat(reads.toSpecs().getFirst().condition()).isInstanceOf(KeyCondition.Hashed.class);
+            assertThat(memory.getUsedBytes()).isGreaterThan(2 << 20);
+
+            memory.addBytes(60 << 20);
+            addKeys(reads, LongStream.range(600_000, 1_000_000));
+
+            assertThat(reads.toSpecs().getFirst().condition()).isInstanceOf(KeyCondition.Range.class);
+            assertThat(memory.getUsedBytes()).isEqualTo(60 << 20);
+        }
+    }
+
     private static ReadSet createReadSet(LongStream keys) {
-        ReadSet reads = new ReadSet();
+        return addKeys(new ReadSet(), keys);
+    }
+
+    private static ReadSet addKeys(ReadSet reads, LongStream keys) {
         keys.forEach(key ->
                 reads.add(ReadSpec.of(1, new KeyCondition.Equal(List.of(0), Set.of(KeyCodec.encode(key))))));
         return reads;

@@ -28,6 +28,8 @@ final class ChangedKeyCollector {
     /** Past this size of all hashes, the table that grows loses its own. */
     private static final long MAX_HEAP_BYTES = 4L * Long.BYTES * KeyHashes.MAX_COUNT;
 
+    private static final long MAX_SCARCE_HEAP_BYTES = 2 << 20;
+
     /** The list of a table starts with its primary key, and is empty once its keys are unknown. */
     private final Int2ObjectMap<List<ColumnHashes>> hashesByTableId = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -70,6 +72,15 @@ final class ChangedKeyCollector {
     /** Adds changes of the table {@code tableId} that may have any keys. */
     void addUnknownKeys(int tableId) {
         truncateHashes(tableId, 0);
+    }
+
+    /** Forgets all keys unless they take little memory, and returns how many bytes that frees. */
+    long discardLargeHashes() {
+        long previousBytes = heapBytes;
+        if (heapBytes > MAX_SCARCE_HEAP_BYTES) {
+            List.copyOf(hashesByTableId.keySet()).forEach(this::addUnknownKeys);
+        }
+        return previousBytes - heapBytes;
     }
 
     long getHeapBytes() {

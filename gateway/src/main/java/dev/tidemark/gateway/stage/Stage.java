@@ -103,7 +103,7 @@ public final class Stage {
     private final Queue<List<ChunkData>> unsentChunks = new ArrayDeque<>();
 
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
-    private final ReadSet newKeys = new ReadSet();
+    private final ReadSet newKeys;
     private final ChangedKeyCollector changedKeys = new ChangedKeyCollector();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
     private final Set<Integer> newKeyPartitions = new TreeSet<>();
@@ -142,6 +142,7 @@ public final class Stage {
         this.stages = stages;
         cluster = stages.cluster();
         memory = parentMemory.createChild();
+        newKeys = new ReadSet(parentMemory);
         sequencer = cluster.sequencer();
         this.cancellation = cancellation;
         nextSendNanos = cluster.platform().getNanos();
@@ -341,11 +342,11 @@ public final class Stage {
         long changeBytes = 3 * peakBufferedBytes
                 + pendingBytes
                 + unvalidatedBytes
-                + newKeys.getSizeBytes()
                 + changedKeys.getHeapBytes()
                 - memory.getUsedBytes();
         if (Math.abs(changeBytes) >= RESERVATION_STEP_BYTES) {
-            memory.reserveBytes(changeBytes);
+            long freedBytes = changeBytes > 0 && memory.isUnderPressure() ? changedKeys.discardLargeHashes() : 0;
+            memory.reserveBytes(changeBytes - freedBytes);
         }
     }
 
