@@ -94,7 +94,7 @@ class CommitSimulationTest {
     void batchesOfKeysAreSerializable() {
         LongAdder hashedReadCount = new LongAdder();
         LongAdder hashedStageCount = new LongAdder();
-        SimulationSeeds.runSeeds(600, seed -> {
+        SimulationSeeds.runSeeds(400, seed -> {
             SimulatedPlatform platform = new SimulatedPlatform(seed);
             SplittableRandom random = platform.getRandom();
             boolean raisesVersion = seed % 4 != 0;

@@ -72,14 +72,14 @@ final class KeyedBatches implements OperationSource {
                 });
     }
 
-    /** It writes none of the rows that it reads, so only its read set reveals a conflict. */
+    /** It writes none of the rows that it reads, so only its read set reveals a conflict. It copies the ids, because a commit also validates the order of the result. */
     private static Operation createAuditInsert(List<Long> keys) {
         return new Operation(
-                "INSERT INTO audit SELECT branch, balance FROM " + KEYS + " JOIN accounts ON id = k RETURNING *",
+                "INSERT INTO audit SELECT id, balance FROM " + KEYS + " JOIN accounts ON id = k RETURNING *",
                 keys,
                 false,
                 model -> model.insertAuditRows(selectAccounts(model, keys, Account::id).stream()
-                        .map(account -> Row.of(account.branch(), account.balance()))
+                        .map(account -> Row.of(account.id(), account.balance()))
                         .toList()));
     }
 
