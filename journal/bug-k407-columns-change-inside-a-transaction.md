@@ -9,6 +9,6 @@
 **Attempt.** The fix of K405 pins the columns when the first result is sent. It was not extended to later executions, because one round could then answer two of them with different columns under one description.
 Removing the error needs the transaction to plan with the catalog of its snapshot. COMMIT requires the latest one, and workers discard dropped indexes, so that was not tried.
 
-**Fix.** A transaction keeps [the columns of its snapshot](transactional-ddl.md#one-catalog-for-a-block) until it writes. After a write the bug remains, because the commit needs the latest columns.
+**Fix.** A transaction keeps [the columns of its snapshot](transactional-ddl.md#one-catalog-for-a-block) until it writes. After a write the commit needs the latest columns, so the second execution gets 40001, by the rules of [K530](bug-k530-old-rows-under-later-definitions.md).
 
-**Test.** `ConcurrentDefinitionTest.statementThatRunsTwiceInAPipelineDoesNotFail`; `statementThatRunsTwiceAfterAWriteDoesNotFail` is the expected failure.
+**Test.** `ConcurrentDefinitionTest.statementThatRunsTwiceInAPipelineDoesNotFail` and `statementThatRunsTwiceAfterAWriteGetsARetryableError`.

@@ -301,7 +301,12 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
 
         private UpdateCursor querySystemRelations(ExecutablePlan plan, Statement statement, Cancellation cancellation) {
             Environment environment = new QueryEnvironment(
-                    NO_TABLES, statement.context(), cancellation, options.systemRelations(), _ -> 0);
+                    NO_TABLES,
+                    statement.context(),
+                    cancellation,
+                    (name, arguments) ->
+                            options.systemRelations().readRelation(name, arguments, () -> refreshCatalog(cancellation)),
+                    _ -> 0);
             try (Dataflow dataflow = plan.getDataflow().start(environment, DataflowPlan.Mode.ONE_SHOT)) {
                 List<Update> rows = new ArrayList<>();
                 ResultOrdering.sortAndProject(

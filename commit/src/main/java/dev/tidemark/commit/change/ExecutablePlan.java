@@ -44,6 +44,7 @@ public final class ExecutablePlan {
     private final boolean readsTables;
     private final Set<String> settingNames;
     private final Set<Integer> sequenceIds;
+    private final List<String> systemRelationNames;
     private final boolean numbersStoredRows;
     private final int resultTypeHash;
     private final WriteStrategy writeStrategy;
@@ -88,6 +89,7 @@ public final class ExecutablePlan {
                 ? Plans.collectSettings(plan.source())
                 : Set.copyOf(Sets.union(Plans.collectSettings(plan.source()), referenceRules.collectSettings()));
         sequenceIds = Plans.collectSequenceIds(plan.source());
+        systemRelationNames = Plans.listSystemRelationNames(plan.source());
         numbersStoredRows = !sequenceIds.isEmpty()
                 && Plans.containsNode(
                         plan.source(),
@@ -187,6 +189,10 @@ public final class ExecutablePlan {
     /** Returns the settings that evaluation reads from the statement context. */
     public Set<String> getSettingNames() {
         return settingNames;
+    }
+
+    public List<String> getSystemRelationNames() {
+        return systemRelationNames;
     }
 
     public Set<Integer> getSequenceIds() {

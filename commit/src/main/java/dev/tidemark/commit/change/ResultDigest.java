@@ -22,7 +22,7 @@ public record ResultDigest(long rowCount, long highSum, long lowSum) {
     }
 
     /** Returns the digest with {@code diff} further copies of {@code row}, and the same row count. */
-    ResultDigest addRow(Row row, long diff) {
+    public ResultDigest addRow(Row row, long diff) {
         ByteBuffer hash = ByteBuffer.wrap(
                 Hashing.murmur3_128().hashBytes(row.getEncoded()).asBytes());
         return new ResultDigest(rowCount, highSum + diff * hash.getLong(), lowSum + diff * hash.getLong());

@@ -65,13 +65,24 @@ public sealed interface LockRequest extends SequencerRequest {
     @Tag(0x6C0C0002)
     record Release(long ownerId, long number, @Nullable List<RowLock> locks) implements LockRequest {}
 
-    /** Extends the leases that have not ended. */
+    /**
+     * Extends the leases that have not ended. The value of its {@link SequencerResponse.Done} is 1 while the sequencer accepts
+     * {@link Reclaim}, and otherwise 0.
+     */
     @Tag(0x6C0C0003)
     record Renew(List<Long> ownerIds) implements LockRequest {}
 
+    /** Restores the row locks that an earlier leader has granted, as far as nobody else has got them. Only a response to {@link Renew} permits it. */
+    @Tag(0x6C0C0004)
+    record Reclaim(List<Claim> claims) implements LockRequest {}
+
+    /** The locks of one transaction, with the ids of its {@link Acquire}. */
+    record Claim(long ownerId, long sessionOwnerId, RowLocks.Held locks) {}
+
     /**
      * Makes {@code locks} the advisory locks of a session. The response is {@link SequencerResponse.Done} or, with nothing changed,
-     * {@link SequencerResponse.LockUnavailable} after {@code waitMicros}.
+     * {@link SequencerResponse.LockUnavailable} after {@code waitMicros}. The value of the former is a timestamp after which no other
+     * session has committed under the last of {@code locks}, or 0 from release 0.5.0.
      */
     @Tag(0x6C0C0011)
     record HoldAdvisoryLocks(String sessionId, long number, List<AdvisoryLock> locks, long waitMicros)

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The foreign keys that a write can violate or trigger, directly or through cascades. It is immutable. */
@@ -193,6 +194,14 @@ public final class ReferenceRules {
 
     public boolean hasDeferrableKeys() {
         return links.stream().anyMatch(link -> link.getForeignKey().isDeferrable());
+    }
+
+    /** Returns the ids of the child and parent tables of the foreign keys. */
+    public Set<Integer> collectTableIds() {
+        return links.stream()
+                .flatMap(link -> Stream.of(
+                        link.getChildren().getTableId(), link.getForeignKey().parentTableId()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the tables that cascades may write. */

@@ -34,7 +34,11 @@ final class AdvisoryLockManager {
     /** Revocation ends a session, so it takes several timeouts of its lease. A pause of the leader, however long, counts as one. */
     private static final int MAX_TIMEOUT_COUNT = 3;
 
+    /** Their entries take about 4 MB. */
+    private static final int MAX_RELEASE_COUNT = 65_536;
+
     private final LockTable<LockWaiter> table;
+    private final LockReleases releases;
     private final EntryWriter entryWriter;
     private final Map<Long, Session> sessionsByOwnerId = new HashMap<>();
     private int lockCount;
@@ -68,6 +72,8 @@ final class AdvisoryLockManager {
     AdvisoryLockManager(LockTable<LockWaiter> table, EntryWriter entryWriter, long nowMicros) {
         this.table = table;
         this.entryWriter = entryWriter;
+        // The first leader starts at timestamp 0, which in a response stands for an unknown one.
+        releases = new LockReleases(MAX_RELEASE_COUNT, Math.max(1, entryWriter.getLastTimestamp()));
         for (ControlRecord.AdvisoryLocksChanged record :
                 entryWriter.getState().advisoryLocks().values()) {
             Session session = openSession(record.sessionId(), nowMicros);
@@ -118,7 +124,19 @@ final class AdvisoryLockManager {
                     new ControlRecord.AdvisoryLocksChanged(session.id, request.number(), request.locks()));
         }
         session.isWaiting = false;
-        return new SequencerResponse.Done(entryWriter.takeTimestamp(), 0);
+        return new SequencerResponse.Done(
+                entryWriter.takeTimestamp(),
+                request.locks().isEmpty()
+                        ? 0
+                        : findLastUse(session, request.locks().getLast()));
+    }
+
+    /** Returns a timestamp after which no other session than {@code session} has committed under {@code lock}. */
+    private long findLastUse(Session session, AdvisoryLock lock) {
+        RowLock exclusive = toRowLock(new AdvisoryLock(lock.key(), lock.isPair(), false));
+        return table.isBlocked(session.ownerId, exclusive)
+                ? entryWriter.getLastTimestamp()
+                : releases.getLastRelease(exclusive.id(), session.ownerId);
     }
 
     /** Returns those of {@code sessionIds} that are fenced, and renews the leases of the others. */
@@ -184,7 +202,11 @@ final class AdvisoryLockManager {
 
     private void replaceLocks(Session session, List<AdvisoryLock> locks) {
         Set<AdvisoryLock> newLocks = ImmutableSet.copyOf(locks);
-        Sets.difference(session.locks, newLocks).forEach(lock -> table.releaseLock(session.ownerId, toRowLock(lock)));
+        for (AdvisoryLock lock : Sets.difference(session.locks, newLocks)) {
+            RowLock released = toRowLock(lock);
+            table.releaseLock(session.ownerId, released);
+            releases.recordRelease(released.id(), session.ownerId, entryWriter.getLastTimestamp());
+        }
         Sets.difference(newLocks, session.locks).forEach(lock -> table.grantLock(session.ownerId, toRowLock(lock)));
         lockCount += newLocks.size() - session.locks.size();
         session.locks = newLocks;

@@ -1,11 +1,13 @@
 package dev.tidemark.commit.sequencer;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.protocol.AdvisoryLockHolder;
 import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.RowLockIds;
@@ -18,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the requests for row locks, and checks commits against them. The locks exist only in this object, so they are lost with its
- * sequencer. The commit of a transaction that has lost its locks is checked against the {@link LockHistory}, which is in the log. Not
+ * Serves the requests for row locks, and checks commits against them. The locks exist only in this object, so a new
+ * sequencer first lets their holders reclaim them. The commit of a transaction that has lost its locks is checked against the {@link LockHistory}, which is in the log. Not
  * thread-safe.
  */
 final class LockManager {
@@ -28,6 +30,9 @@ final class LockManager {
 
     private static final long WAIT_EXPIRY_INTERVAL_MICROS = 10_000;
 
+    /** Three renewals of each gateway. */
+    private static final long RECOVERY_MICROS = LockRequest.LEASE_MICROS / 2;
+
     private final LockTable<LockWaiter> table = new LockTable<>(LockRequest.LEASE_MICROS);
     private final AdvisoryLockManager advisoryLocks;
     private final LockHistory history;
@@ -35,6 +40,12 @@ final class LockManager {
     private final EntryWriter entryWriter;
     private final SequencerClock clock;
     private long nextWaitExpiryMicros = Long.MIN_VALUE;
+
+    /** Present while holders may reclaim the locks of an earlier leader, and no other row lock is granted. */
+    private @Nullable Recovery recovery;
+
+    /** The claims of {@code endedOwnerIds} are outdated. */
+    private record Recovery(long endMicros, Set<Long> endedOwnerIds) {}
 
     /** {@code blockedTableId} is the table of the lock that the request last waited for. */
     private record Waiter(
@@ -50,12 +61,21 @@ final class LockManager {
         this.entryWriter = entryWriter;
         this.clock = clock;
         advisoryLocks = new AdvisoryLockManager(table, entryWriter, clock.getMonotonicMicros());
+        if (entryWriter.getState().catalog().hasReached(ClusterVersion.V0_6)) {
+            recovery = new Recovery(clock.getMonotonicMicros() + RECOVERY_MICROS, new HashSet<>());
+        }
     }
 
     void submitRequest(LockRequest request, CompletableFuture<SequencerResponse> recipient) {
         long nowMicros = clock.getMonotonicMicros();
         long timestamp = entryWriter.takeTimestamp();
         switch (request) {
+            case LockRequest.Acquire _
+            when recovery != null -> entryWriter.sendAfterCommit(recipient, new SequencerResponse.Indeterminate());
+            case LockRequest.Reclaim(List<LockRequest.Claim> claims) -> {
+                claims.forEach(claim -> restoreLocks(claim, timestamp, nowMicros));
+                entryWriter.sendAfterCommit(recipient, new SequencerResponse.Done(timestamp, 0));
+            }
             case LockRequest.Acquire acquire -> {
                 table.openLease(acquire.ownerId(), acquire.sessionOwnerId(), timestamp, nowMicros);
                 if (table.recordRequest(acquire.ownerId(), acquire.number())) {
@@ -85,14 +105,36 @@ final class LockManager {
             }
             case LockRequest.Renew renewal -> {
                 renewal.ownerIds().forEach(ownerId -> table.renewLease(ownerId, nowMicros));
-                entryWriter.sendAfterCommit(recipient, new SequencerResponse.Done(timestamp, 0));
+                entryWriter.sendAfterCommit(recipient, new SequencerResponse.Done(timestamp, recovery == null ? 0 : 1));
             }
         }
         resumeWaiters();
     }
 
-    /** Ends the leases and the waits that have timed out. */
+    /** The new lease starts after the first grant, so the commit is still checked against the history. */
+    private void restoreLocks(LockRequest.Claim claim, long timestamp, long nowMicros) {
+        if (recovery != null
+                && !recovery.endedOwnerIds().contains(claim.ownerId())
+                && !history.hasConflict(claim.locks())) {
+            table.openLease(claim.ownerId(), claim.sessionOwnerId(), timestamp, nowMicros);
+            claim.locks().rows().stream()
+                    .filter(lock -> !table.isBlocked(claim.ownerId(), lock))
+                    .forEach(lock -> table.grantLock(claim.ownerId(), lock));
+        }
+    }
+
+    private void endLease(long ownerId) {
+        table.endLease(ownerId);
+        if (recovery != null) {
+            recovery.endedOwnerIds().add(ownerId);
+        }
+    }
+
+    /** Ends the recovery, the leases and the waits that have timed out. */
     void expireLeasesAndWaits(long nowMicros) {
+        if (recovery != null && nowMicros >= recovery.endMicros()) {
+            recovery = null;
+        }
         if (table.isEmpty()) {
             return;
         }
@@ -131,7 +173,9 @@ final class LockManager {
                     .map(tableId -> new SequencerResponse.LockUnavailable(tableId, true))
                     .orElse(null);
         }
-        RowLock blocked = findBlocked(locks.ownerId(), required.rows());
+        RowLock blocked = recovery != null
+                ? Iterables.getFirst(required.rows(), null)
+                : findBlocked(locks.ownerId(), required.rows());
         return blocked == null ? null : new SequencerResponse.LockUnavailable(blocked.tableId(), true);
     }
 
@@ -151,7 +195,7 @@ final class LockManager {
         // A response to a stale wait could end the entry before that of the commit. The lease of such an owner times
         // out instead.
         if (!table.isWaiting(locks.ownerId())) {
-            table.endLease(locks.ownerId());
+            endLease(locks.ownerId());
         }
     }
 
@@ -163,7 +207,9 @@ final class LockManager {
     }
 
     private Optional<Integer> findLockedTable(RowLocks.Required required) {
-        return required.tableIds().stream().filter(table::hasLocksInTable).findFirst();
+        return required.tableIds().stream()
+                .filter(tableId -> recovery != null || table.hasLocksInTable(tableId))
+                .findFirst();
     }
 
     private @Nullable RowLock findBlocked(long ownerId, List<RowLock> locks) {
@@ -177,7 +223,7 @@ final class LockManager {
     private void releaseLocks(long ownerId, @Nullable List<RowLock> locks) {
         endWait(ownerId);
         if (locks == null) {
-            table.endLease(ownerId);
+            endLease(ownerId);
         } else {
             locks.forEach(lock -> table.releaseLock(ownerId, lock));
         }

@@ -32,12 +32,21 @@ public final class AdvisoryLockClient {
     /** After that, each renewal repeats the release. */
     private static final long RELEASE_TIMEOUT_MILLIS = 1_000;
 
+    /** The leader revokes no lock within this many intervals after a renewal. Two are left for ending the session first. */
+    private static final int MAX_UNCONFIRMED_ROUND_COUNT = 16;
+
     private final ClusterClient cluster;
 
     /** Those that hold a lock, or may. */
     private final Set<Lease> leases = new LinkedHashSet<>();
 
     private boolean isRenewing;
+
+    /** Counts the renewals, so that a pause of the gateway, however long, counts as one interval. */
+    private long roundCount;
+
+    /** When a request was sent. */
+    private record SendTime(long round, long nanos) {}
 
     public AdvisoryLockClient(ClusterClient cluster) {
         this.cluster = cluster;
@@ -54,6 +63,10 @@ public final class AdvisoryLockClient {
         private final Runnable onRevoked;
         private List<AdvisoryLock> locks = List.of();
         private long requestCount;
+        private long lastUseTimestamp;
+
+        /** That of the last request that the leader has answered. It is null unless the session holds a lock. Guarded by the client. */
+        private @Nullable SendTime confirmation;
 
         /** The last request, if it is a release without a response. Guarded by the client. */
         private LockRequest.@Nullable HoldAdvisoryLocks unconfirmedRelease;
@@ -68,6 +81,11 @@ public final class AdvisoryLockClient {
             return locks.isEmpty() ? null : new AdvisoryLockHolder(sessionId, requestCount);
         }
 
+        /** Returns a timestamp after which no other session has committed under the lock that {@link #tryAcquire} has last added. */
+        public long getLastUseTimestamp() {
+            return lastUseTimestamp;
+        }
+
         /**
          * Returns false if {@code lock} has not become available within {@code timeoutMicros}. After that or an exception, the locks are as before.
          *
@@ -75,6 +93,7 @@ public final class AdvisoryLockClient {
          */
         public boolean tryAcquire(AdvisoryLock lock, long timeoutMicros, Cancellation cancellation) {
             if (locks.contains(lock)) {
+                awaitConfirmation(cancellation);
                 return true;
             }
             if (locks.size() == LockRequest.HoldAdvisoryLocks.MAX_LOCK_COUNT) {
@@ -100,11 +119,14 @@ public final class AdvisoryLockClient {
                             MAX_WAIT_MICROS);
                     boolean wasUncertain = needsRelease;
                     needsRelease = true;
+                    SendTime sendTime = getSendTime();
                     switch (sendRequest(
                             new LockRequest.HoldAdvisoryLocks(sessionId, ++requestCount, extended, waitMicros),
                             cancellation)) {
-                        case SequencerResponse.Done _ -> {
+                        case SequencerResponse.Done done -> {
                             locks = extended;
+                            lastUseTimestamp = done.value() != 0 ? done.value() : done.timestamp();
+                            recordGrant(sendTime);
                             needsRelease = false;
                             return true;
                         }
@@ -138,11 +160,43 @@ public final class AdvisoryLockClient {
             }
         }
 
+        /** Waits while the leader may have revoked the locks, as after a pause of the gateway. A revocation cancels the wait. */
+        private void awaitConfirmation(Cancellation cancellation) {
+            RetryPolicy retries = new RetryPolicy(cluster.platform(), cancellation);
+            while (!isConfirmed()) {
+                retries.waitBeforeRetry("the log leader does not confirm an advisory lock");
+            }
+        }
+
+        private boolean isConfirmed() {
+            synchronized (AdvisoryLockClient.this) {
+                return confirmation != null
+                        && TimeUnit.NANOSECONDS.toMillis(cluster.platform().getNanos() - confirmation.nanos())
+                                < MAX_UNCONFIRMED_ROUND_COUNT * RENEWAL_INTERVAL_MILLIS;
+            }
+        }
+
+        private void recordGrant(SendTime sendTime) {
+            synchronized (AdvisoryLockClient.this) {
+                confirmation = Objects.requireNonNullElse(confirmation, sendTime);
+                recordRenewal(sendTime);
+            }
+        }
+
+        private void recordRenewal(SendTime sendTime) {
+            synchronized (AdvisoryLockClient.this) {
+                if (confirmation != null && confirmation.nanos() < sendTime.nanos()) {
+                    confirmation = sendTime;
+                }
+            }
+        }
+
         private void sendRelease() {
             LockRequest.HoldAdvisoryLocks request =
                     new LockRequest.HoldAdvisoryLocks(sessionId, ++requestCount, locks, 0);
             synchronized (AdvisoryLockClient.this) {
                 unconfirmedRelease = request;
+                confirmation = locks.isEmpty() ? null : confirmation;
             }
             if (cluster.sequencer().trySend(request, RELEASE_TIMEOUT_MILLIS)) {
                 confirmRelease(request);
@@ -190,11 +244,29 @@ public final class AdvisoryLockClient {
 
     private synchronized void removeLease(Lease lease) {
         leases.remove(lease);
+        lease.confirmation = null;
+    }
+
+    private synchronized SendTime getSendTime() {
+        return new SendTime(roundCount, cluster.platform().getNanos());
+    }
+
+    /** Starts a round of renewals, and returns the leases that the leader may be about to revoke. They remain until their release. */
+    private synchronized List<Lease> expireLeases() {
+        roundCount++;
+        List<Lease> expired = leases.stream()
+                .filter(lease -> lease.confirmation != null
+                        && roundCount - lease.confirmation.round() >= MAX_UNCONFIRMED_ROUND_COUNT)
+                .toList();
+        expired.forEach(lease -> lease.confirmation = null);
+        return expired;
     }
 
     private void renewLeases() {
         while (true) {
             cluster.platform().sleep(TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS), new Cancellation());
+            expireLeases().forEach(lease -> lease.onRevoked.run());
+            SendTime sendTime = getSendTime();
             Map<String, Lease> renewed = new LinkedHashMap<>();
             List<LockRequest.HoldAdvisoryLocks> releases = new ArrayList<>();
             synchronized (this) {
@@ -217,6 +289,7 @@ public final class AdvisoryLockClient {
                                 removeLease(lease);
                                 lease.onRevoked.run();
                             });
+                    renewed.values().forEach(lease -> lease.recordRenewal(sendTime));
                 }
             });
             for (LockRequest.HoldAdvisoryLocks release : releases) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the sequencer, wherever it runs. Any thread may call any method. */
 public final class SequencerClient {
@@ -66,6 +67,11 @@ public final class SequencerClient {
 
     /** Repeats a request whose loss only costs time until it takes effect, but for at most {@code timeoutMillis}. Returns whether it has. */
     public boolean trySend(SequencerRequest request, long timeoutMillis) {
+        return tryCall(request, timeoutMillis) != null;
+    }
+
+    /** As {@link #trySend}, but returns the response, or null. */
+    public SequencerResponse.@Nullable Done tryCall(SequencerRequest request, long timeoutMillis) {
         long deadlineNanos = platform.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         RetryPolicy retries = new RetryPolicy(platform, new Cancellation());
         for (long remainingMillis = timeoutMillis;
@@ -74,12 +80,12 @@ public final class SequencerClient {
             if (leader.submitRequest(SequencerProtocol.SUBMIT, request, remainingMillis)
                             .exceptionally(_ -> new SequencerResponse.Indeterminate())
                             .join()
-                    instanceof SequencerResponse.Done) {
-                return true;
+                    instanceof SequencerResponse.Done done) {
+                return done;
             }
             retries.waitBeforeRetry("the log leader does not answer");
         }
-        return false;
+        return null;
     }
 
     /** Sends a request that is safe to repeat until it takes effect. */

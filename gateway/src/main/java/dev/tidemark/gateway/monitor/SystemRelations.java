@@ -38,6 +38,7 @@ public final class SystemRelations {
 
     private final List<SystemObject> objects = new ArrayList<>();
     private final Map<String, Function<Request, List<Row>>> readers = new HashMap<>();
+    private final Map<String, Function<Catalog, List<Row>>> catalogTables = new HashMap<>();
 
     /** One read of a relation by a session. {@code roleReader} asks the log leader for the latest catalog, and {@code catalogResolver} adds the DDL of the open transaction to one. */
     public record Request(
@@ -89,9 +90,9 @@ public final class SystemRelations {
                 .defineRelations(relations);
         for (CatalogTable table : PgCatalog.createTables(
                 Suppliers.memoize(() -> new SystemCatalog(relations.getObjects()).describeRelations()))) {
-            relations.defineRelation(
-                    table.definition(),
-                    request -> table.reader().apply(users.includeInitialUser(request.readCatalog(coordinator))));
+            relations.objects.add(table.definition());
+            relations.catalogTables.put(
+                    table.definition().getQualifiedName(), table.reader().compose(users::includeInitialUser));
         }
         new StorageRelations(transport, coordinator).defineRelations(relations);
         PgCatalog.loadDefinitions().forEach(relations::defineObject);
@@ -100,6 +101,11 @@ public final class SystemRelations {
 
     public List<SystemObject> getObjects() {
         return List.copyOf(objects);
+    }
+
+    /** Returns null unless the rows of the relation depend only on the catalog, in which case {@link #readRelation} does not know it. */
+    public @Nullable Function<Catalog, List<Row>> findCatalogTable(String qualifiedName) {
+        return catalogTables.get(qualifiedName);
     }
 
     public List<Row> readRelation(String qualifiedName, Request request) {

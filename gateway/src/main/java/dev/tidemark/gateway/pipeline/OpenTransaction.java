@@ -43,6 +43,10 @@ final class OpenTransaction extends AdmittedExecution {
     private boolean isOfSession;
     private long planningErrorBytes;
     private long commitTimestamp;
+
+    /** The version of the last shared catalog that has passed {@link #checkColumns}. */
+    private long checkedCatalogVersion;
+
     private @Nullable SqlError fatalError;
     private @Nullable TransactionCatalog catalog;
 
@@ -118,6 +122,7 @@ final class OpenTransaction extends AdmittedExecution {
 
     @Override
     StatementResult runQuery(Statement query) {
+        checkColumns();
         Statement statement = lockRows(query, null);
         return runPlannedRead(statement, () -> super.runQuery(statement));
     }
@@ -183,6 +188,35 @@ final class OpenTransaction extends AdmittedExecution {
         transaction.recordLiveResult(seed, resources.getSubmitter().computeHash(), false);
     }
 
+    /** Throws 40001 if the next statement sees later columns than the snapshot has, and an earlier result has shown the difference. */
+    private void checkColumns() {
+        Catalog latest = resources.coordinator().getCatalog();
+        if (latest.version() != checkedCatalogVersion && !resources.catalog().usesColumns(columns)) {
+            if (columns.restoreColumns(latest).isPrivate()) {
+                transaction.validateLatestPlans(getCancellation());
+            }
+            checkedCatalogVersion = latest.version();
+        }
+    }
+
+    /**
+     * Moves the snapshot forward if {@code planner} fails with {@code error} only because of DDL after it.
+     *
+     * @throws SqlException 40001 if the earlier results do not hold together with that error
+     */
+    void checkPlanningError(SqlError error, Function<Catalog, ?> planner) {
+        Catalog latest = resources.coordinator().getCatalog();
+        // A revocation takes effect at once, whatever the snapshot.
+        if (transaction.findSnapshotCatalog() instanceof Catalog snapshot
+                && snapshot.version() < latest.version()
+                && !error.state().isRetryable()
+                && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
+                && CatalogDependencies.hasSameError(error, planner, latest)
+                && !CatalogDependencies.hasSameError(error, planner, snapshot)) {
+            advanceSnapshot();
+        }
+    }
+
     /** Returns the statement to run, after the rows of its locking clauses, if any, are locked. */
     private Statement lockRows(Statement statement, @Nullable WriteOptions options) {
         if (statement.locking() == null) {
@@ -205,6 +239,7 @@ final class OpenTransaction extends AdmittedExecution {
             return read.get();
         } catch (SqlException e) {
             e.throwIfAbort();
+            checkPlanningError(e.getError(), statement.planner());
             if (CatalogDependencies.hasSameError(
                     e.getError(), statement.planner(), resources.coordinator().getCatalog())) {
                 String text = statement.digest().getText();
@@ -237,12 +272,28 @@ final class OpenTransaction extends AdmittedExecution {
     StatementResult bufferWrite(Statement write, long statementBytes, WriteOptions options) {
         throwIfFailed();
         resources.checkMayUseRequestId();
+        checkColumns();
         Statement statement = lockRows(write, options);
         hasAttemptedWrite = true;
         resources.memory().checkTransactionBytes(statementBytes);
         recordAccess(statement);
         admitWrites(statement.digest().getInputBytes());
-        StatementResult result = runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
+        StatementResult result;
+        try {
+            result = evaluateWrite(statement, statementBytes, options);
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            checkPlanningError(e.getError(), statement.planner());
+            throw e;
+        }
+        bufferedCount++;
+        isUnanswered |= result.unavailableError() != null;
+        addRetainedBytes(statementBytes);
+        return retainResult(result);
+    }
+
+    private StatementResult evaluateWrite(Statement statement, long statementBytes, WriteOptions options) {
+        return runAdmitted(Phase.BUFFERING, selectWritePool(statement), () -> {
             try {
                 return transaction.bufferWrite(statement, options, getCancellation());
             } catch (SqlException e) {
@@ -257,13 +308,15 @@ final class OpenTransaction extends AdmittedExecution {
                 reportReadTimestamp(statement);
             }
         });
-        bufferedCount++;
-        isUnanswered |= result.unavailableError() != null;
-        addRetainedBytes(statementBytes);
-        return retainResult(result);
     }
 
-    void advanceSnapshot() {
+    void advanceSnapshotPast(long timestamp) {
+        if (transaction.getReadTimestamp() < timestamp) {
+            advanceSnapshot();
+        }
+    }
+
+    private void advanceSnapshot() {
         runAdmitted(Phase.READING, selectWritePool(null), () -> {
             transaction.advanceSnapshot(getCancellation());
             return transaction;

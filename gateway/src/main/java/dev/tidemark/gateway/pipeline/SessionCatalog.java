@@ -51,6 +51,11 @@ public final class SessionCatalog {
         return edits == null ? null : edits.findLastCatalog();
     }
 
+    /** Returns whether the statements get their columns from {@code snapshotColumns}. */
+    boolean usesColumns(SnapshotColumns snapshotColumns) {
+        return columns == snapshotColumns;
+    }
+
     void beginTransaction(SnapshotColumns snapshotColumns) {
         columns = snapshotColumns;
     }

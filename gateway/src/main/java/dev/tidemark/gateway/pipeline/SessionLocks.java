@@ -10,6 +10,7 @@ import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.statement.LockingSession;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The advisory locks of one session. It holds a lock until it has released each acquisition. For the session's thread only. */
@@ -42,21 +43,22 @@ public final class SessionLocks implements LockingSession {
      * Returns false if {@code lock} has not become available within {@code timeoutMicros}.
      *
      * @param savepointNumber present for a lock that ends with the transaction
-     * @param onGranted runs if the session did not hold the lock. If it throws, the lock is released.
+     * @param onGranted runs if the session did not hold the lock, with a timestamp that includes the commits of its earlier holders. If
+     *     it throws, the lock is released.
      */
     public boolean tryAcquire(
-            AdvisoryLock lock, @Nullable Long savepointNumber, long timeoutMicros, Runnable onGranted) {
+            AdvisoryLock lock, @Nullable Long savepointNumber, long timeoutMicros, LongConsumer onGranted) {
+        if (lease == null) {
+            lease = coordinator
+                    .getAdvisoryLocks()
+                    .openLease(activity.getSessionId(), () -> activity.terminate(AdvisoryLockHolder.LOCKS_REVOKED));
+        }
+        if (!lease.tryAcquire(lock, timeoutMicros, activity.getCancellation())) {
+            return false;
+        }
         if (!isHeld(lock)) {
-            if (lease == null) {
-                lease = coordinator
-                        .getAdvisoryLocks()
-                        .openLease(activity.getSessionId(), () -> activity.terminate(AdvisoryLockHolder.LOCKS_REVOKED));
-            }
-            if (!lease.tryAcquire(lock, timeoutMicros, activity.getCancellation())) {
-                return false;
-            }
             try {
-                onGranted.run();
+                onGranted.accept(lease.getLastUseTimestamp());
             } catch (RuntimeException e) {
                 releaseUnheldLocks();
                 throw e;

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.pipeline;
 
-import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -16,15 +15,13 @@ import dev.tidemark.gateway.monitor.StatementStatistics;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.statement.SessionSequences;
+import dev.tidemark.gateway.statement.SystemRelationReader;
 import dev.tidemark.gateway.wire.MessageWriter;
-import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 
 /**
  * What the transactions of one session run with.
  *
- * @param systemRelations computes the rows of a system relation from its name and arguments
  * @param mayUseRequestIds returns whether the session's user may write any table
  */
 public record SessionResources(
@@ -41,7 +38,7 @@ public record SessionResources(
         GatewayMetrics metrics,
         StatementStatistics statistics,
         SessionDirectory directory,
-        BiFunction<String, Row, List<Row>> systemRelations,
+        SystemRelationReader systemRelations,
         BooleanSupplier mayUseRequestIds) {
     public Submitter getSubmitter() {
         return Submitter.of(activity.getLogin(), settings.getValues().currentUserName(), coordinator.getCatalog());

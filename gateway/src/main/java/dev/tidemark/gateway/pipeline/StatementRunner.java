@@ -14,6 +14,7 @@ import dev.tidemark.gateway.wire.MessageWriter.Severity;
 import dev.tidemark.sql.syntax.StatementKind;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,10 @@ final class StatementRunner {
 
     int getBufferedCount() {
         return transaction == null ? 0 : transaction.getBufferedCount();
+    }
+
+    Optional<OpenTransaction> findTransaction() {
+        return Optional.ofNullable(transaction);
     }
 
     boolean hasOpenTransaction() {

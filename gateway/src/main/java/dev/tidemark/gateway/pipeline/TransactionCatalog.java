@@ -263,12 +263,7 @@ final class TransactionCatalog {
 
     private void updateBase(Catalog shared) {
         if (shared.version() != baseVersion) {
-            Catalog definitions = DraftTables.removeDrafts(shared, _ -> true);
-            Catalog comparable = definitions
-                    .withDefinitions(base.nextId(), definitions.tables(), definitions.views())
-                    .withRetiredNames(base.retiredNames())
-                    .withVersion(base.version());
-            base = comparable.equals(base) ? base : definitions;
+            base = DraftTables.haveSameDefinitions(base, shared) ? base : DraftTables.removeDrafts(shared, _ -> true);
             baseVersion = shared.version();
         }
     }

@@ -249,11 +249,9 @@ public final class TransactionMachine {
         runner.bufferQueue(getMode());
     }
 
-    /** See {@link Transaction#advanceSnapshot}. The queue must be answered. */
-    public void advanceSnapshot() {
-        if (runner.hasOpenTransaction()) {
-            runner.getTransaction().advanceSnapshot();
-        }
+    /** As {@link Transaction#advanceSnapshot}, unless the snapshot includes {@code timestamp}. It answers no queued statement. */
+    public void advanceSnapshotPast(long timestamp) {
+        runner.findTransaction().ifPresent(open -> open.advanceSnapshotPast(timestamp));
     }
 
     /** Evaluates the COPY that was just queued, because it must read its data before the session reads another message. */
@@ -464,6 +462,7 @@ public final class TransactionMachine {
 
     /** Notes that {@code planner} has failed with {@code error}, which COMMIT must validate if a savepoint lets the transaction go on. */
     public void recordPlanningError(SqlError error, Function<Catalog, ?> planner, String text, long parseTreeBytes) {
+        runner.findTransaction().ifPresent(open -> open.checkPlanningError(error, planner));
         if (state == State.EXPLICIT && mayHaveSavepoint()) {
             runner.getTransaction().recordPlanningError(error, planner, text, parseTreeBytes);
         }

@@ -14,6 +14,7 @@ import dev.tidemark.gateway.monitor.SystemRelations;
 import dev.tidemark.gateway.pipeline.SessionCatalog;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.gateway.settings.SessionSettings;
+import dev.tidemark.gateway.statement.SystemRelationReader;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Privilege;
@@ -328,8 +329,33 @@ final class AccessControl {
                 subscription::close);
     }
 
-    /** Ends the session instead if the rows come from a catalog without its user. A reader may refresh the gateway's catalog. */
-    List<Row> readSystemRelation(String name, Row arguments, SessionCatalog catalog) {
+    /** Returns a reader that ends the session instead of returning rows from a catalog without its user. */
+    SystemRelationReader createRelationReader() {
+        return new SystemRelationReader() {
+            @Override
+            public List<Row> apply(String name, Row arguments) {
+                return readSystemRelation(name, arguments);
+            }
+
+            @Override
+            public @Nullable Function<Catalog, List<Row>> findCatalogTable(String name) {
+                return services.systemRelations().findCatalogTable(name) instanceof Function<Catalog, List<Row>> reader
+                        ? catalog -> {
+                            checkUserExists();
+                            return reader.apply(catalog);
+                        }
+                        : null;
+            }
+
+            @Override
+            public UnaryOperator<Catalog> getEditResolver() {
+                return sessionCatalog.getEditResolver();
+            }
+        };
+    }
+
+    /** A reader may refresh the gateway's catalog. */
+    private List<Row> readSystemRelation(String name, Row arguments) {
         List<Row> rows = services.systemRelations()
                 .readRelation(
                         name,
@@ -339,7 +365,7 @@ final class AccessControl {
                                 this::refreshRole,
                                 this::mayReadAllTables,
                                 settings,
-                                catalog::resolveCatalog));
+                                sessionCatalog::resolveCatalog));
         checkUserExists();
         return rows;
     }

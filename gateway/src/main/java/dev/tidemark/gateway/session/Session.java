@@ -96,7 +96,7 @@ final class Session implements AutoCloseable {
                 services.metrics(),
                 services.registry().getStatistics(),
                 services.directory(),
-                (name, arguments) -> access.readSystemRelation(name, arguments, catalog),
+                access.createRelationReader(),
                 access::mayUseRequestIds);
         this.machine = new TransactionMachine(resources);
         this.store = new StatementStore(memory, work.getResultMemory(), machine);

@@ -143,7 +143,7 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
                         !mayWait
                                 ? 0
                                 : timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toMicros(timeoutMillis),
-                        machine::advanceSnapshot);
+                        machine::advanceSnapshotPast);
         if (mayWait && !isAcquired) {
             throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
         }

@@ -151,17 +151,12 @@ final class StatementExecutor {
 
     private void startPortal(Portal portal, int maxRowCount, Position position) {
         CompiledStatement compiled = portal.getPlan().needsCatalogCheck()
-                ? portal.updatePlan(
-                        preparer.getResolver(portal.getPlan().parsed()).apply(preparer.refreshCatalog()))
+                ? preparer.updatePlan(portal, preparer.refreshCatalog())
                 : portal.getPlan();
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         settings.getRequestScope().beginStatement(classifyStatement(compiled));
-        access.checkStatement(
-                compiled,
-                catalog -> portal.updatePlan(
-                        preparer.getResolver(compiled.parsed()).apply(catalog)),
-                isReadOnly());
+        access.checkStatement(compiled, catalog -> preparer.updatePlan(portal, catalog), isReadOnly());
         ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =

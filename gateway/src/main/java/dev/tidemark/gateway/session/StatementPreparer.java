@@ -378,16 +378,32 @@ final class StatementPreparer {
             if (resources.catalog().hasEarlierColumns(latest)
                     && !CatalogDependencies.hasSameError(failure.getError(), unresolvedPlanner, latest)) {
                 // The statement was written for the later columns.
-                resources.catalog().useLatestColumns();
+                machine.advanceSnapshotPast(Long.MAX_VALUE);
+                if (resources.catalog().hasEarlierColumns(latest)) {
+                    resources.catalog().useLatestColumns();
+                }
                 return planWithFreshCatalog(parsed, text, unresolvedPlanner);
             }
-            machine.recordPlanningError(
-                    failure.getError(),
-                    planner,
-                    text,
-                    PlanningMemory.estimate(text).parseTreeBytes());
+            recordPlanningError(failure, planner, text);
             throw failure;
         }
+    }
+
+    /** Brings the plan of {@code portal} up to the catalog {@code shared}. */
+    CompiledStatement updatePlan(Portal portal, Catalog shared) {
+        Function<Catalog, CompiledStatement> planner =
+                getResolver(portal.getPlan().parsed()).andThen(portal::updatePlan);
+        try {
+            return planner.apply(shared);
+        } catch (SqlException e) {
+            recordPlanningError(e, planner, portal.getStatement().getVisibleText());
+            throw e;
+        }
+    }
+
+    private void recordPlanningError(SqlException failure, Function<Catalog, ?> planner, String text) {
+        machine.recordPlanningError(
+                failure.getError(), planner, text, PlanningMemory.estimate(text).parseTreeBytes());
     }
 
     private ZoneId getZone() {

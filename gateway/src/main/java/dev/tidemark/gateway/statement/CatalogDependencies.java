@@ -99,7 +99,7 @@ public final class CatalogDependencies {
     }
 
     /** Timeouts and resource errors do not follow from the catalog or the data. */
-    static boolean isValidated(SqlError error) {
+    public static boolean isValidated(SqlError error) {
         return !error.state().isRetryable()
                 && error.state() != SqlState.QUERY_CANCELED
                 && error.state() != SqlState.DISK_FULL

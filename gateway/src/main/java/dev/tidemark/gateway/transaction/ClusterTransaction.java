@@ -149,9 +149,8 @@ public final class ClusterTransaction implements Transaction {
     @Override
     public void advanceSnapshot(Cancellation cancellation) {
         state.setCancellation(cancellation);
-        if (snapshot.findEvaluator() != null && writes == liveWrites) {
-            snapshot.openAnsweredEvaluator();
-            var _ = snapshot.tryAdvanceSnapshot();
+        if (getReadTimestamp() != 0 && writes == liveWrites) {
+            snapshot.advanceSnapshot();
         }
     }
 
@@ -228,6 +227,14 @@ public final class ClusterTransaction implements Transaction {
                 && snapshot.findEvaluator() instanceof StepEvaluator evaluator
                 && !evaluator.hasValidPlans(evaluator.getLiveTransaction().getCatalog())) {
             throw new PlanChangedException().toError().toException();
+        }
+    }
+
+    @Override
+    public void validateLatestPlans(Cancellation cancellation) {
+        state.setCancellation(cancellation);
+        if (writes == liveWrites) {
+            snapshot.validateLatestPlans();
         }
     }
 

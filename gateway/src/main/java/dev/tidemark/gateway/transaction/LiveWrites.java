@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReceivedResult;
@@ -15,11 +16,8 @@ import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
-import dev.tidemark.sql.catalog.RetiredNames;
-import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the writes of a transaction at its snapshot, and commits them. */
@@ -109,28 +107,37 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
         LiveStatement write = liveTransaction.getStatements().get(index);
         Statement statement = steps.getStatement(index);
-        if (write.readsTables()) {
-            state.checkNames(statement, liveTransaction.getCatalog());
+        if (write.getPlan() instanceof ExecutablePlan plan) {
+            state.checkPlan(statement, plan, liveTransaction.getCatalog());
         }
         if (!statement.hidesRowCount()) {
             write.enableDigest();
         }
-        liveTransaction.evaluateUpTo(index + 1);
+        try {
+            liveTransaction.evaluateUpTo(index + 1);
+        } catch (SqlException e) {
+            if (e.getState().isDataError()) {
+                checkErrorHolds(write, liveTransaction.getCatalog());
+            }
+            throw e;
+        }
         if (liveTransaction.getError() == null) {
             state.getLimits().memory().checkRetention();
         }
         boolean areKeysChecked = evaluator.checkStagedKeys(index);
-        if (liveTransaction.getError() != null
-                && write.getFixedError() == null
-                && write.getTargetTable() instanceof TableDefinition table) {
-            // A blind write depends on the rows of the snapshot only if it collides with one.
-            RetiredNames.checkUnchangedSince(
-                    liveTransaction.getCatalog(),
-                    Map.of(table.id(), Set.of()),
-                    state.getReadTimestamp(),
-                    SqlState.SERIALIZATION_FAILURE);
+        if (liveTransaction.getError() instanceof SqlError error
+                && (write.getFixedError() == null || error.state().isDataError())) {
+            checkErrorHolds(write, liveTransaction.getCatalog());
         }
         return areKeysChecked;
+    }
+
+    /** Throws 40001 if the error of {@code write}, which is planned with {@code catalog}, may not hold under the snapshot's definitions. */
+    private void checkErrorHolds(LiveStatement write, Catalog catalog) {
+        if (write.getPlan() instanceof ExecutablePlan plan
+                && state.findDefinitionChanges(catalog) instanceof DefinitionChanges changes) {
+            changes.checkWriteError(plan);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
+import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.protocol.LockRequest;
@@ -15,7 +16,12 @@ import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.ddl.PendingTables;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.LockPlan;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
@@ -81,8 +87,13 @@ final class LockAcquisition {
     Statement lockRows() {
         try {
             for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
-                if (tryLockRows(snapshot.openAnsweredEvaluator())) {
-                    return statement.withLocking(context, null);
+                StepEvaluator evaluator = snapshot.openAnsweredEvaluator();
+                if (tryLockRows(evaluator)) {
+                    Statement locked = statement.withLocking(context, null);
+                    if (isClaim(evaluator.getLiveTransaction())) {
+                        queries.markClaim(locked);
+                    }
+                    return locked;
                 }
             }
             throw new SqlException(
@@ -93,11 +104,42 @@ final class LockAcquisition {
         }
     }
 
+    /**
+     * Returns whether the statement is a query with SKIP LOCKED whose result depends only on its locked rows, which the commit requires
+     * unchanged. A row that a later commit adds to its candidates was being written during the query or after it, and counts as skipped.
+     */
+    private boolean isClaim(LiveTransaction liveTransaction) {
+        Catalog catalog = liveTransaction.getCatalog();
+        List<LockingClauses.Plan> plans = clauses.planner().apply(catalog);
+        if (plans.size() != 1 || plans.getFirst().lock().targets().size() != 1) {
+            return false;
+        }
+        LockPlan.Target target = plans.getFirst().lock().targets().getFirst();
+        List<Plan> reads = new ArrayList<>();
+        Plans.visitNodes(statement.planner().apply(catalog).getPlan().source(), node -> {
+            if (node instanceof Plan.Scan || node instanceof Plan.ViewScan) {
+                reads.add(node);
+            }
+        });
+        // An earlier write of the table may give its rows other values at the commit.
+        return target.waitPolicy() == LockingClause.WaitPolicy.SKIP_LOCKED
+                && target.mode() != LockingClause.Mode.KEY_SHARE
+                && reads.size() == 1
+                && liveTransaction.getStatements().stream()
+                        .map(LiveStatement::getPlan)
+                        .filter(Objects::nonNull)
+                        .flatMap(plan -> plan.listWrittenTables().stream())
+                        .noneMatch(table -> table.id() == target.tableId());
+    }
+
     /** Returns false if the candidates must be read again. */
     private boolean tryLockRows(StepEvaluator evaluator) {
         Catalog catalog = evaluator.getLiveTransaction().getCatalog();
         boolean isWrite = statement.planner().apply(catalog).getTargetTable() != null;
         List<LockingClauses.Plan> plans = clauses.planner().apply(catalog);
+        if (!tryLockOriginals(evaluator, plans)) {
+            return false;
+        }
         List<LockCandidates> lockedRows = new ArrayList<>();
         for (int index = 0; index < plans.size(); index++) {
             LockCandidates rows = tryLockPlan(evaluator, plans.get(index), index, lockedRows);
@@ -116,6 +158,53 @@ final class LockAcquisition {
             validateCandidates(evaluator, index);
         }
         return true;
+    }
+
+    /**
+     * Other sessions lock the rows of a table that this transaction has rewritten under the original's id and key. A rewrite may change
+     * any key, so this locks all rows of the original. Returns false if the snapshot has moved.
+     */
+    private boolean tryLockOriginals(StepEvaluator evaluator, List<LockingClauses.Plan> plans) {
+        long timestamp = evaluator.getLiveTransaction().getTimestamp();
+        for (LockingClauses.Plan plan : plans) {
+            for (LockPlan.Target target : plan.lock().targets()) {
+                int originalId = findOriginalId(evaluator.getLiveTransaction(), target.tableId());
+                if (originalId == target.tableId() || locks.hasLockedTable(originalId, timestamp)) {
+                    continue;
+                }
+                LockCandidates rows = LockCandidates.readTable(
+                        evaluator,
+                        new LockRequest.Target(
+                                originalId,
+                                LockingClause.Mode.UPDATE,
+                                target.waitPolicy() == LockingClause.WaitPolicy.NOWAIT
+                                        ? LockingClause.WaitPolicy.NOWAIT
+                                        : LockingClause.WaitPolicy.WAIT));
+                boolean isCurrent = requestLocks(evaluator, rows, Long.MAX_VALUE, new HashSet<>(), List.of());
+                rows.listLocks().forEach(locks::confirmLock);
+                currentLocks.addAll(grantedLocks);
+                if (!isCurrent) {
+                    return false;
+                }
+                locks.recordLockedTable(originalId, timestamp);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the id of the table that the statements of {@code liveTransaction} have rewritten into {@code tableId}, or else that id. */
+    private static int findOriginalId(LiveTransaction liveTransaction, int tableId) {
+        int originalId = tableId;
+        if (liveTransaction.getCatalog().getTable(tableId).kind() != TableKind.BASE) {
+            for (LiveStatement write : liveTransaction.getStatements().reversed()) {
+                if (write.getTargetTable() instanceof TableDefinition table
+                        && table.id() == originalId
+                        && PendingTables.findReplacedId(table) instanceof Integer replacedId) {
+                    originalId = replacedId;
+                }
+            }
+        }
+        return originalId;
     }
 
     /** Returns the locked rows of {@code plan}, or null if the candidates of the statement must be read again. */

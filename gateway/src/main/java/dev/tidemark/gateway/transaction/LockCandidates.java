@@ -11,10 +11,13 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.Environment;
+import dev.tidemark.dataflow.source.KeyCondition;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.read.QueryCursor;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.RowLockIds;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.LockPlan;
@@ -96,6 +99,28 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
                         .toList(),
                 List.copyOf(candidates),
                 isLimited && candidates.size() >= maxCount);
+    }
+
+    /** Returns all committed rows of the table of {@code target} at the snapshot of {@code evaluator}. */
+    static LockCandidates readTable(StepEvaluator evaluator, LockRequest.Target target) {
+        LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+        TableDefinition table = liveTransaction.getCatalog().getTable(target.tableId());
+        List<Candidate> candidates = new ArrayList<>();
+        try {
+            evaluator
+                    .getSource()
+                    .read(new ReadSpec(table.id(), KeyCondition.ALL, null, null), liveTransaction.getTimestamp())
+                    .drain(update -> {
+                        if (candidates.size() >= LockRequest.MAX_LOCKS_PER_OWNER) {
+                            throw LockRequest.TOO_MANY_LOCKS.toException();
+                        }
+                        Bytes key = table.encodePrimaryKey(update.row());
+                        candidates.add(new Candidate(List.of(key), List.of(RowLockIds.computeId(table.id(), key))));
+                    });
+        } catch (SqlException e) {
+            throw PlanChangedException.convertReadFailure(e);
+        }
+        return new LockCandidates(List.of(target), candidates, false);
     }
 
     /** Returns the first {@code rowCount} candidates that have none of {@code skippedIds}. */

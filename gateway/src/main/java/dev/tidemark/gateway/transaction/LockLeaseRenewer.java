@@ -1,15 +1,19 @@
 package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.protocol.LockRequest;
+import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.SequencerClient;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Renews the lock leases of all transactions of a gateway with one request. It sends none while they have none. Thread-safe. */
+/** Renews the lock leases of all transactions of a gateway with one request, and reclaims their locks from a new leader. It sends none while they have none. Thread-safe. */
 final class LockLeaseRenewer {
     private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(LockRequest.LEASE_MICROS) / 6;
 
@@ -19,7 +23,7 @@ final class LockLeaseRenewer {
     private final SequencerClient sequencer;
     private final Platform platform;
     private final Cancellation shutdown;
-    private final Set<Long> ownerIds = new LinkedHashSet<>();
+    private final Map<Long, Supplier<LockRequest.@Nullable Claim>> claimsByOwnerId = new LinkedHashMap<>();
     private boolean isRunning;
 
     LockLeaseRenewer(SequencerClient sequencer, Platform platform, Cancellation shutdown) {
@@ -28,8 +32,9 @@ final class LockLeaseRenewer {
         this.shutdown = shutdown;
     }
 
-    synchronized void addOwner(long ownerId) {
-        ownerIds.add(ownerId);
+    /** {@code claim} returns the locks that the owner relies on, if any. Another thread calls it. */
+    synchronized void addOwner(long ownerId, Supplier<LockRequest.@Nullable Claim> claim) {
+        claimsByOwnerId.put(ownerId, claim);
         if (!isRunning) {
             isRunning = true;
             platform.runInBackground(this::renewLeases);
@@ -37,7 +42,7 @@ final class LockLeaseRenewer {
     }
 
     synchronized void removeOwner(long ownerId) {
-        ownerIds.remove(ownerId);
+        claimsByOwnerId.remove(ownerId);
     }
 
     private void renewLeases() {
@@ -47,12 +52,24 @@ final class LockLeaseRenewer {
             if (renewedIds.isEmpty()) {
                 return;
             }
-            sequencer.trySend(new LockRequest.Renew(renewedIds), CALL_TIMEOUT_MILLIS);
+            if (sequencer.tryCall(new LockRequest.Renew(renewedIds), CALL_TIMEOUT_MILLIS)
+                            instanceof SequencerResponse.Done done
+                    && done.value() != 0) {
+                List<LockRequest.Claim> claims = listClaimSuppliers().stream()
+                        .map(Supplier::get)
+                        .filter(Objects::nonNull)
+                        .toList();
+                sequencer.trySend(new LockRequest.Reclaim(claims), CALL_TIMEOUT_MILLIS);
+            }
         }
     }
 
+    private synchronized List<Supplier<LockRequest.@Nullable Claim>> listClaimSuppliers() {
+        return List.copyOf(claimsByOwnerId.values());
+    }
+
     private synchronized List<Long> listOwnersOrStop() {
-        isRunning = !ownerIds.isEmpty() && !shutdown.isCancelled();
-        return isRunning ? List.copyOf(ownerIds) : List.of();
+        isRunning = !claimsByOwnerId.isEmpty() && !shutdown.isCancelled();
+        return isRunning ? List.copyOf(claimsByOwnerId.keySet()) : List.of();
     }
 }

@@ -182,10 +182,30 @@ final class PipelineCommit {
                     && e.getState() != SqlState.SERIALIZATION_FAILURE
                     && e.getState() != SqlState.UNDEFINED_TABLE
                     && e.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-                return CommitReport.createFailed(e.getError(), Results.takeSucceeded(liveTransaction));
+                return CommitReport.createFailed(e.getError(), takeCheckedResults(evaluator));
             }
             throw e;
         }
+    }
+
+    /** Returns the results at the snapshot up to the first pending statement that might not pass the checks of an answered one. */
+    private List<StatementResult> takeCheckedResults(StepEvaluator evaluator) {
+        LiveTransaction liveTransaction = evaluator.getLiveTransaction();
+        boolean hasLaterCatalog = state.findDefinitionChanges(liveTransaction.getCatalog()) != null;
+        List<StatementResult> results = new ArrayList<>();
+        for (LiveStatement statement :
+                liveTransaction.getStatements().subList(0, liveTransaction.getSucceededCount())) {
+            if (results.size() >= evaluator.getSteps().getAnsweredCount()
+                    && (hasLaterCatalog || hasUncheckedKeys(liveTransaction, statement))) {
+                break;
+            }
+            results.add(Results.takeResult(statement, null));
+        }
+        return results;
+    }
+
+    private static boolean hasUncheckedKeys(LiveTransaction liveTransaction, LiveStatement statement) {
+        return liveTransaction.isStaged() && statement.insertsKeys() && !liveTransaction.hasProbedKeys(statement);
     }
 
     /** Returns whether all there is to commit is one statement that reads only by primary key. A pipeline amortizes its wait. */
@@ -226,10 +246,13 @@ final class PipelineCommit {
      */
     private CommitReport answerStatementsBefore(LiveTransaction failed, List<Statement> succeeded, SqlError error) {
         List<StatementResult> results = failed.getStatements().subList(0, succeeded.size()).stream()
-                .takeWhile(statement -> !statement.readsTables() && !statement.returnsRows())
+                .takeWhile(statement ->
+                        !statement.readsTables() && !statement.returnsRows() && !hasUncheckedKeys(failed, statement))
                 .map(statement -> new StatementResult(statement.getRowCount(), UpdateCursor.of(List.of())))
                 .toList();
-        if (results.size() == succeeded.size()
+        // A key that was absent at a stale timestamp may be a duplicate at the latest.
+        if ((results.size() == succeeded.size()
+                        && failed.getStatements().stream().limit(results.size()).noneMatch(LiveStatement::insertsKeys))
                 || hasInput(succeeded)
                 || error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
             return CommitReport.createFailed(error, results);

@@ -4,22 +4,29 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.read.ReplanningCursor;
+import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of a {@link ClusterTransaction} on its snapshot and its writes, so that the commit can validate them. */
 final class SnapshotQueries {
     private final TransactionState state;
     private final TransactionSnapshot snapshot;
     private final RetainedQueries retained;
+    private @Nullable Statement claim;
 
     SnapshotQueries(TransactionState state, TransactionSnapshot snapshot) {
         this.state = state;
@@ -33,6 +40,11 @@ final class SnapshotQueries {
             state.setCancellation(cancellation);
             return openQuery(statement);
         });
+    }
+
+    /** Makes the commit validate only the plan of {@code query}, which runs next, because its row locks cover its result. */
+    void markClaim(Statement query) {
+        claim = query;
     }
 
     /** See {@link Transaction#retainSource}. */
@@ -53,7 +65,7 @@ final class SnapshotQueries {
                 && statement.readPosition() instanceof ReadPosition position
                 && position.retainedSource() instanceof ReadPosition.RetainedSource source) {
             ExecutablePlan plan = position.planQuery(statement, source.catalog(), state.getCatalog());
-            state.checkNames(statement, source.catalog());
+            state.checkPlan(statement, plan, source.catalog());
             return state.openCursor(plan, statement, source.source(), null);
         }
         ExecutablePlan plan =
@@ -61,6 +73,7 @@ final class SnapshotQueries {
         // A view may read no table, and still be replaced.
         return plan.readsTables()
                         || statement.looksUpRelations()
+                        || state.readsCatalogTables(plan)
                         || !statement.namedColumns().get().isEmpty()
                 ? openValidatedQuery(statement)
                 : state.openCursor(plan, statement, state.getSource(), null);
@@ -70,10 +83,20 @@ final class SnapshotQueries {
         StepEvaluator evaluator = snapshot.openEvaluator();
         ExecutablePlan plan =
                 statement.planner().apply(evaluator.getLiveTransaction().getCatalog());
-        state.checkNames(statement, evaluator.getLiveTransaction().getCatalog());
+        state.checkPlan(statement, plan, evaluator.getLiveTransaction().getCatalog());
+        if (statement.looksUpRelations()) {
+            // It sees the latest names, which an earlier result may contradict.
+            snapshot.checkMayCommit();
+        }
         if (plan.readsTables()) {
             snapshot.getSteps()
                     .recordQuery(statement.context().seed(), statement.digest().hashSubmitter());
+        }
+        if (state.readsCatalogTables(plan)) {
+            return openCatalogQuery(evaluator, statement, plan);
+        }
+        if (statement.equals(claim)) {
+            return openClaim(evaluator, statement, plan);
         }
         if (!plan.readsTables() || plan.readsFewRows()) {
             return openValidatedQuery(evaluator, statement, plan, plan.readsTables());
@@ -83,6 +106,57 @@ final class SnapshotQueries {
         return Cursors.withCloseAction(
                 openValidatedQuery(evaluator, statement, plan, cheapPlans.contains(plan)),
                 () -> cheapPlans.recordRun(plan, state.getSource().getScannedRowCount() - startRowCount));
+    }
+
+    private UpdateCursor openClaim(StepEvaluator evaluator, Statement statement, ExecutablePlan plan) {
+        LiveTransaction liveTransaction = snapshot.evaluateAnswered(evaluator).getLiveTransaction();
+        retainPlan(evaluator, statement, plan, true);
+        return liveTransaction.openCursor(
+                snapshot.findReadIndex(statement),
+                evaluator.getSource(liveTransaction.getCatalog()),
+                source -> state.registerCursor(state.openCursor(plan, statement, source, null)));
+    }
+
+    private void retainPlan(StepEvaluator evaluator, Statement statement, ExecutablePlan plan, boolean mayRetain) {
+        if (mayRetain && retained.tryRetainQuery(statement, plan, false)) {
+            evaluator.getDependencies().addPlan(plan, statement.planner());
+        } else {
+            evaluator.getDependencies().addUnretainedPlan(plan);
+        }
+    }
+
+    /** The catalog tables are those of the snapshot, unless the transaction has run DDL, which applies only to the latest catalog. */
+    private UpdateCursor openCatalogQuery(StepEvaluator evaluator, Statement statement, ExecutablePlan latestPlan) {
+        Catalog latest = evaluator.getLiveTransaction().getCatalog();
+        Catalog edited = state.applyEdits(latest);
+        Catalog earlier =
+                !edited.isPrivate() && state.findDefinitionChanges(latest) instanceof DefinitionChanges changes
+                        ? changes.snapshot()
+                        : null;
+        Catalog readCatalog = Objects.requireNonNullElse(earlier, edited);
+        // A plan holds the results of to_regclass and of casts to regclass.
+        Catalog planCatalog = earlier == null || latestPlan.readsTables() ? latest : earlier;
+        CatalogReads reads = evaluator.getCatalogReads();
+        CatalogReads.Read read = reads.createRead(statement, planAgain(statement, planCatalog), readCatalog);
+        if (earlier != null && !reads.isValid(read, latest)) {
+            snapshot.recordOutdatedResult();
+        }
+        // The result is described with the last plan.
+        ExecutablePlan plan = planAgain(statement, planCatalog);
+        reads.addRead(read, retained.tryRetainQuery(statement, plan, true));
+        return plan.readsTables()
+                ? streamQuery(evaluator, statement, plan, () -> readCatalog)
+                : state.openCursor(plan, statement, state.getSource(), null, () -> readCatalog);
+    }
+
+    /** Throws 40001 instead of a planning error, because the latest catalog has given {@code statement} a plan. */
+    private static ExecutablePlan planAgain(Statement statement, Catalog catalog) {
+        try {
+            return statement.planner().apply(catalog);
+        } catch (SqlException e) {
+            e.throwIfAbort();
+            throw new PlanChangedException().toError().toException();
+        }
     }
 
     /** A cheap query becomes a step, so that the sequencer can validate it. Any other streams its rows. */
@@ -102,14 +176,16 @@ final class SnapshotQueries {
                         .rows();
             }
         }
+        return streamQuery(evaluator, statement, plan, liveTransaction::getCatalog);
+    }
+
+    private UpdateCursor streamQuery(
+            StepEvaluator evaluator, Statement statement, ExecutablePlan plan, Supplier<Catalog> readCatalog) {
+        int readIndex = snapshot.findReadIndex(statement);
         snapshot.evaluateAnswered(evaluator);
-        return liveTransaction.streamQuery(readIndex, plan, statement.context(), (source, query) -> {
-            if (query.hasPlan() && retained.tryRetainQuery(statement, plan, false)) {
-                evaluator.getDependencies().addPlan(plan, statement.planner());
-            } else {
-                evaluator.getDependencies().addUnretainedPlan(plan);
-            }
-            return state.registerCursor(state.openCursor(plan, statement, source, query));
+        return evaluator.getLiveTransaction().streamQuery(readIndex, plan, statement.context(), (source, query) -> {
+            retainPlan(evaluator, statement, plan, query.hasPlan());
+            return state.registerCursor(state.openCursor(plan, statement, source, query, readCatalog));
         });
     }
 }

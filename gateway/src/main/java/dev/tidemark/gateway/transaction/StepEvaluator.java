@@ -86,6 +86,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     private long earlierChangeCount;
 
     private CatalogDependencies dependencies = new CatalogDependencies();
+    private CatalogReads catalogReads;
 
     private final LiveTransaction liveTransaction;
     private final HistoryHold hold;
@@ -104,6 +105,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         stages = state.getServices().stages();
         this.steps = steps;
         this.state = state;
+        catalogReads = new CatalogReads(state);
         limits = state.getLimits().withMemory(state.getLimits().memory().createChild());
         state.setCatalog(clusterSnapshot.catalog());
         hold = state.getCluster().holdHistory(clusterSnapshot.timestamp());
@@ -167,7 +169,13 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
             sequenceBlocks.discardUnusedValues();
         }
         steps.addStep(step);
-        liveTransaction.add(step.statement().createLive(liveTransaction.getCatalog()));
+        LiveStatement statement = step.statement().createLive(liveTransaction.getCatalog());
+        liveTransaction.add(statement);
+        if (statement.getPlan() instanceof ExecutablePlan plan && state.readsCatalogTables(plan)) {
+            catalogReads.addRead(
+                    catalogReads.createRead(step.statement(), plan, state.applyEdits(liveTransaction.getCatalog())),
+                    true);
+        }
     }
 
     /** Adds those of {@code next} that precede the first COPY, and reads what they will certainly read. */
@@ -266,6 +274,10 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         return dependencies;
     }
 
+    CatalogReads getCatalogReads() {
+        return catalogReads;
+    }
+
     /** Closes this evaluator, and returns one with only a rollback, in which any change to the reads or the plans of this one is a conflict. It does not wait. */
     StepEvaluator closeAndReplace() {
         ClusterSnapshot latest = state.getLatestSnapshot();
@@ -281,6 +293,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         replacement.liveTransaction.requireUnchanged(collectStatementReads());
         replacement.liveTransaction.inheritStreamedReads(liveTransaction);
         replacement.dependencies = dependencies;
+        replacement.catalogReads = catalogReads;
         for (int index = 0; index < steps.getSize(); index++) {
             if (liveTransaction.getStatements().get(index).getPlan() instanceof ExecutablePlan plan) {
                 dependencies.addPlan(plan, steps.getStatement(index).planner());
@@ -522,7 +535,9 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     @Override
     public List<Row> readSystemRelation(String name, Row arguments) {
-        return state.getOptions().systemRelations().apply(name, arguments);
+        return state.getOptions()
+                .systemRelations()
+                .readRelation(name, arguments, () -> state.applyEdits(liveTransaction.getCatalog()));
     }
 
     @Override
@@ -539,6 +554,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     private void adoptCatalog(Catalog catalog) {
         IntPredicate isUnchanged = tableId -> liveTransaction.hasSameColumns(tableId, catalog);
         if (!hasValidPlans(catalog)
+                || !catalogReads.areValid(liveTransaction.getCatalog(), catalog)
                 || (sequenceBlocks != null && !sequenceBlocks.areValid(catalog))
                 || !stagedTableIds.intStream().allMatch(isUnchanged)
                 || !liveTransaction.listStreamedReads().stream()

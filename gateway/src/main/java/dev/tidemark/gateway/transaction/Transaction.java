@@ -53,9 +53,9 @@ public interface Transaction extends ClusterExecution {
     Statement lockRows(Statement statement, @Nullable WriteOptions options, Cancellation cancellation);
 
     /**
-     * Moves the snapshot, if there is one, past the commits of a lock's last holder. An open cursor or DDL can prevent that.
+     * Moves the snapshot, if there is one, to the latest timestamp.
      *
-     * @throws SqlException 40001, which no savepoint undoes, if an earlier result does not hold there
+     * @throws SqlException 40001 if a cursor is open, or an earlier result does not hold there. No savepoint undoes the latter.
      */
     default void advanceSnapshot(Cancellation cancellation) {}
 
@@ -114,6 +114,9 @@ public interface Transaction extends ClusterExecution {
 
     /** Throws 40001 unless the planner of each statement still gives its plan or error, although the catalog may be the same. */
     void validatePlans();
+
+    /** As {@link #validatePlans}, but under the latest known catalog, and also for a transaction that only reads. */
+    default void validateLatestPlans(Cancellation cancellation) {}
 
     /** Undoes all but the first {@code writeCount} buffered writes. */
     void rollBackTo(int writeCount);

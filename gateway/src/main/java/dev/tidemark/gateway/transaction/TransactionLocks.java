@@ -14,8 +14,11 @@ import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.sql.syntax.LockingClause;
 import dev.tidemark.transport.TransportException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The row locks of one transaction, and its requests for them. A lock is <em>tentative</em> while the sequencer may hold it for the
- * transaction, and <em>confirmed</em> once a statement relies on it. For the transaction's thread only.
+ * transaction, and <em>confirmed</em> once a statement relies on it. Only the transaction's thread changes it, and the
+ * renewer's thread reads the confirmed locks.
  */
 final class TransactionLocks {
     /** Below the timeout of a call. A longer wait repeats its request. */
@@ -40,6 +44,10 @@ final class TransactionLocks {
     private final long ownerId;
     private final Set<RowLock> confirmedLocks = new LinkedHashSet<>();
     private final Set<RowLock> tentativeLocks = new LinkedHashSet<>();
+
+    /** For each table of which all rows are locked, the snapshot that has those rows. */
+    private final Map<Integer, Long> timestampsByLockedTableId = new HashMap<>(0);
+
     private long requestCount;
     private long firstGrantTimestamp;
     private boolean hasLease;
@@ -67,7 +75,7 @@ final class TransactionLocks {
     SequencerResponse.LocksGranted acquireLocks(Batch batch, List<RowLock> releasedLocks) {
         if (!hasLease) {
             hasLease = true;
-            state.getServices().lockLeases().addOwner(ownerId);
+            state.getServices().lockLeases().addOwner(ownerId, this::createClaim);
         }
         List<RowLock> addedLocks = batch.candidates().stream()
                 .flatMap(candidate -> candidate.listLocks(batch.targets()).stream())
@@ -86,7 +94,7 @@ final class TransactionLocks {
                     listGrantedLocks(batch, granted).stream()
                             .filter(lock -> !confirmedLocks.contains(lock))
                             .forEach(tentativeLocks::add);
-                    firstGrantTimestamp = firstGrantTimestamp == 0 ? granted.timestamp() : firstGrantTimestamp;
+                    recordGrant(granted.timestamp());
                     return granted;
                 }
                 case SequencerResponse.LockUnavailable unavailable -> {
@@ -129,11 +137,20 @@ final class TransactionLocks {
     }
 
     /** Keeps {@code lock} until the transaction ends. Returns false if it is confirmed already. */
-    boolean confirmLock(RowLock lock) {
+    synchronized boolean confirmLock(RowLock lock) {
         tentativeLocks.remove(lock);
         boolean isNew = confirmedLocks.add(lock);
         state.getLimits().memory().addBytes(isNew ? LOCK_HEAP_BYTES : 0);
         return isNew;
+    }
+
+    boolean hasLockedTable(int tableId, long timestamp) {
+        return Objects.equals(timestampsByLockedTableId.get(tableId), timestamp);
+    }
+
+    /** Notes that the locks of all rows that the table {@code tableId} has at {@code timestamp} are confirmed. */
+    void recordLockedTable(int tableId, long timestamp) {
+        timestampsByLockedTableId.put(tableId, timestamp);
     }
 
     /** Returns what a commit request says about locks, or null if there is nothing to check or release. */
@@ -151,7 +168,7 @@ final class TransactionLocks {
     }
 
     /** Notes that the sequencer has ordered a commit request, which releases all locks. */
-    void recordEndOfLease() {
+    synchronized void recordEndOfLease() {
         if (hasLease) {
             state.getServices().lockLeases().removeOwner(ownerId);
         }
@@ -159,6 +176,20 @@ final class TransactionLocks {
         firstGrantTimestamp = 0;
         confirmedLocks.clear();
         tentativeLocks.clear();
+    }
+
+    private synchronized void recordGrant(long timestamp) {
+        firstGrantTimestamp = firstGrantTimestamp == 0 ? timestamp : firstGrantTimestamp;
+    }
+
+    private synchronized LockRequest.@Nullable Claim createClaim() {
+        return describeConfirmedLocks() instanceof RowLocks.Held held
+                ? new LockRequest.Claim(ownerId, getSessionOwnerId(), held)
+                : null;
+    }
+
+    private long getSessionOwnerId() {
+        return state.getOptions().session() instanceof LockingSession session ? session.getOwnerId() : ownerId;
     }
 
     private RowLocks.@Nullable Held describeConfirmedLocks() {
@@ -192,7 +223,7 @@ final class TransactionLocks {
                 batch.readTimestamp(),
                 batch.isSnapshotCurrent(),
                 waitMicros,
-                state.getOptions().session() instanceof LockingSession session ? session.getOwnerId() : ownerId);
+                getSessionOwnerId());
         SequencerResponse[] response = {new SequencerResponse.Indeterminate()};
         Runnable call = () -> {
             try {

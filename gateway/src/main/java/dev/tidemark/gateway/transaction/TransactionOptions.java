@@ -1,10 +1,8 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.core.Row;
 import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.SessionSequences;
-import java.util.List;
-import java.util.function.BiFunction;
+import dev.tidemark.gateway.statement.SystemRelationReader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param asOfTimestamp the snapshot to read at, or null for the latest
  * @param replicaIndex the only replica of each partition to read from, or null for any
  * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
- * @param systemRelations computes the rows of a system relation from its name and arguments
  * @param leaseWaitRunner runs a wait for a {@linkplain JoinedRowLease lease} without the permit of the session; absent if the transaction
  *     belongs to no session, and then takes no lease
  */
@@ -23,7 +20,7 @@ public record TransactionOptions(
         @Nullable Integer replicaIndex,
         long lastCommitTimestamp,
 
-        BiFunction<String, Row, List<Row>> systemRelations,
+        SystemRelationReader systemRelations,
         @Nullable Consumer<Runnable> leaseWaitRunner,
         @Nullable LockingSession session,
         @Nullable SessionSequences sequences) {
@@ -32,7 +29,7 @@ public record TransactionOptions(
             @Nullable Long asOfTimestamp,
             @Nullable Integer replicaIndex,
             long lastCommitTimestamp,
-            BiFunction<String, Row, List<Row>> systemRelations) {
+            SystemRelationReader systemRelations) {
         this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null, null);
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.ReceivedResult;
 import dev.tidemark.core.Limits;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.ReadPosition;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * there, or else the transaction has failed. For one thread at a time.
  */
 final class TransactionSnapshot implements AutoCloseable {
+    private static final SqlError CURSOR_IS_OPEN = SqlError.of(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the statement needs a later snapshot, which an open cursor prevents")
+            .withHint("Retry the transaction. Take an advisory lock before opening a cursor, or in another session.");
+
     private final TransactionState state;
     private final StepList steps = new StepList();
     private Phase phase = Phase.OPEN;
@@ -184,8 +190,13 @@ final class TransactionSnapshot implements AutoCloseable {
     /** See {@link Transaction#recordPlanningError}. */
     void recordPlanningError(SqlError error, Function<Catalog, ?> planner, boolean mayRetain) {
         if (!openEvaluator().addPlanningError(error, planner, mayRetain)) {
-            validationError = new PlanChangedException().toError();
+            recordOutdatedResult();
         }
+    }
+
+    /** Notes that the client receives a result that does not hold under the latest catalog. */
+    void recordOutdatedResult() {
+        validationError = new PlanChangedException().toError();
     }
 
     /**
@@ -202,10 +213,35 @@ final class TransactionSnapshot implements AutoCloseable {
         // A catch-up that fails cannot be undone, not even by ROLLBACK TO SAVEPOINT.
         evaluator = null;
         var _ = fail(ReceivedResult.CONFLICT);
+        boolean hasLaterCatalog = state.findDefinitionChanges(latest.catalog()) != null;
         current.advanceOrClose(latest);
-        reopen(current);
         state.moveSnapshot(latest);
+        // Until now, the planners have given the tables their columns at the earlier snapshot.
+        if (hasLaterCatalog && !current.hasValidPlans(latest.catalog())) {
+            current.close();
+            throw fail(new PlanChangedException().toError());
+        }
+        reopen(current);
         return true;
+    }
+
+    /** See {@link Transaction#advanceSnapshot}. */
+    void advanceSnapshot() {
+        openAnsweredEvaluator();
+        if (!tryAdvanceSnapshot()) {
+            throw (validationError != null ? validationError : CURSOR_IS_OPEN).toException();
+        }
+    }
+
+    /** See {@link Transaction#validateLatestPlans}. */
+    void validateLatestPlans() {
+        if (evaluator != null) {
+            StepEvaluator current = openEvaluator();
+            checkMayCommit();
+            if (!current.hasValidPlans(current.getLiveTransaction().getCatalog())) {
+                throw new PlanChangedException().toError().toException();
+            }
+        }
     }
 
     void rollBackTo(int writeCount) {

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import com.google.common.base.Suppliers;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.commit.change.StreamedQuery;
@@ -25,6 +26,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +160,28 @@ public final class TransactionState implements AutoCloseable {
         }
     }
 
+    /** As {@link #checkNames}, and also checks the tables that {@code plan}, the plan of {@code statement}, reads or writes. */
+    void checkPlan(Statement statement, ExecutablePlan plan, Catalog catalog) {
+        if (plan.readsTables() || plan.getTargetTable() == null) {
+            checkNames(statement, catalog);
+        }
+        if (findDefinitionChanges(catalog) instanceof DefinitionChanges changes) {
+            changes.checkReads(plan);
+            // DDL reports no names, and the shared catalog lacks those in the transaction's own views.
+            if (catalogBuilder != null) {
+                changes.checkScannedNames(plan);
+            }
+        }
+    }
+
+    /** Returns null unless {@code latest} is from after the snapshot. */
+    @Nullable
+    DefinitionChanges findDefinitionChanges(Catalog latest) {
+        return snapshotCatalog == null || snapshotCatalog.version() >= latest.version()
+                ? null
+                : new DefinitionChanges(snapshotCatalog, getReadTimestamp(), latest);
+    }
+
     TransactionLocks getLocks() {
         if (locks == null) {
             locks = new TransactionLocks(this);
@@ -179,15 +203,44 @@ public final class TransactionState implements AutoCloseable {
 
     /** Returns the rows of the query {@code plan} on {@code rows} at the snapshot, and records its result in {@code query}. */
     UpdateCursor openCursor(ExecutablePlan plan, Statement statement, DataSource rows, @Nullable StreamedQuery query) {
+        return openCursor(
+                plan,
+                statement,
+                rows,
+                query,
+                Suppliers.memoize(() -> applyEdits(refreshSnapshot().catalog())));
+    }
+
+    /** The same, with the catalog tables of {@code readCatalog} instead of the latest ones. */
+    UpdateCursor openCursor(
+            ExecutablePlan plan,
+            Statement statement,
+            DataSource rows,
+            @Nullable StreamedQuery query,
+            Supplier<Catalog> readCatalog) {
         Cancellation current = cancellation;
         Environment environment = new QueryEnvironment(
                 plan.adaptSource(rows, catalog),
                 statement.context(),
                 current,
-                options.systemRelations(),
+                (name, arguments) -> options.systemRelations().readRelation(name, arguments, readCatalog),
                 sequenceId -> getCluster().sequences().allocateBlock(sequenceId, 1, current),
                 limits);
         return QueryCursor.open(plan, environment, statement.selectReadTimestamp(getReadTimestamp()), query);
+    }
+
+    boolean readsCatalogTables(ExecutablePlan plan) {
+        for (String name : plan.getSystemRelationNames()) {
+            if (options.systemRelations().findCatalogTable(name) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns {@code shared} after the DDL that the session's transaction has run so far. */
+    Catalog applyEdits(Catalog shared) {
+        return options.systemRelations().getEditResolver().apply(shared);
     }
 
     /** Returns {@code cursor}, which reads the snapshot until it is closed. */

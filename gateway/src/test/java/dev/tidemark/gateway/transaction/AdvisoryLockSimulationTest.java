@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.format.AdvisoryLock;
 import dev.tidemark.commit.outcome.SessionIds;
@@ -9,15 +10,21 @@ import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
+import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.LockingSession;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.TransportException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -55,9 +62,15 @@ class AdvisoryLockSimulationTest {
         LockSimulation.runSeedsAndExpectEvents(150, seed -> new Simulation(seed).run(), Event.values());
     }
 
+    @Test
+    void gatewayThatIsCutOffEndsItsSessionBeforeAnotherGetsTheLock() {
+        SimulationSeeds.runSeeds(10, seed -> new Simulation(seed).runPartition());
+    }
+
     private static final class Simulation extends LockSimulation {
         private final Set<Event> events = EnumSet.noneOf(Event.class);
         private final List<Hold> holds = new ArrayList<>();
+        private final List<String> endedIds = new ArrayList<>();
 
         Simulation(long seed) {
             super(seed, _ -> 1 << 20, TimeUnit.MINUTES.toNanos(4));
@@ -87,13 +100,58 @@ class AdvisoryLockSimulationTest {
             return events;
         }
 
+        Set<Event> runPartition() {
+            runPhase(1, () -> {
+                connect().executeDdl("CREATE TABLE writes (n bigint)");
+                AdvisoryLock lock = new AdvisoryLock(1, false, false);
+                AtomicBoolean isCutOff = new AtomicBoolean();
+                LeaderCaller link = new LeaderCaller() {
+                    @Override
+                    public <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
+                        return isCutOff.get()
+                                ? CompletableFuture.failedFuture(new TransportException("cut off", false))
+                                : cluster.call(endpoint, request, timeoutMillis);
+                    }
+                };
+                ClusterClient isolated = ClusterClient.create(platform, link);
+                Cancellation termination = new Cancellation();
+                AdvisoryLockClient.Lease lease = new AdvisoryLockClient(isolated)
+                        .openLease(
+                                SessionIds.createId("isolated", 1),
+                                () -> termination.cancel(AdvisoryLockHolder.LOCKS_REVOKED));
+                long startTimestamp = connect()
+                        .executeWrite("INSERT INTO writes VALUES (1)")
+                        .timestamps()
+                        .getFirst();
+                assertThat(lease.tryAcquire(lock, 0, termination)).isTrue();
+                assertThat(lease.getLastUseTimestamp()).isLessThan(startTimestamp);
+
+                isCutOff.set(true);
+                platform.sleep(random.nextLong(2 * LEASE_NANOS), new Cancellation());
+                isCutOff.set(false);
+                platform.sleep(random.nextLong(LEASE_NANOS, 4 * LEASE_NANOS), new Cancellation());
+                assertThat(lease.tryAcquire(lock, 0, termination)).isTrue();
+                assertThat(termination.isCancelled()).isFalse();
+
+                isCutOff.set(true);
+                Session successor = new Session();
+                assertThat(successor.lease.tryAcquire(lock, WAIT_MICROS, new Cancellation()))
+                        .isTrue();
+                assertThat(termination.isCancelled()).isTrue();
+                assertThatThrownBy(() -> lease.tryAcquire(lock, 0, termination)).isInstanceOf(SqlException.class);
+                successor.lease.retainLocks(_ -> false);
+                isolated.shutdown().cancel(AdvisoryLockHolder.LOCKS_REVOKED);
+            });
+            return events;
+        }
+
         /** It has two coordinators, so that it can write after the one that renews its lease has stopped. */
         private final class Session implements LockingSession {
             private final String id = SessionIds.createId("session" + clientCount++, 1);
             private final SimulatedClient renewer = connect();
             private final SimulatedClient writer = connect();
             private final AdvisoryLockClient.Lease lease =
-                    renewer.getAdvisoryLocks().openLease(id, () -> {});
+                    renewer.getAdvisoryLocks().openLease(id, () -> endedIds.add(id));
 
             @Override
             public long getOwnerId() {
@@ -121,6 +179,9 @@ class AdvisoryLockSimulationTest {
                         }
                     }
                     platform.sleep(delayNanos, new Cancellation());
+                    if (!isStopped) {
+                        assertThat(endedIds).doesNotContain(id);
+                    }
                     CommitReport report = writer.executeUnderLocks("INSERT INTO writes VALUES (1)", this);
                     if (isStopped && AdvisoryLockHolder.LOCKS_REVOKED.equals(report.error())) {
                         events.add(Event.REFUSED_WRITE);
@@ -144,6 +205,12 @@ class AdvisoryLockSimulationTest {
                                 new AdvisoryLock(random.nextInt(KEY_COUNT), false, platform.drawChance(0.3));
                         long timeoutMicros = platform.drawChance(0.3) ? random.nextInt(2) * 5_000L : WAIT_MICROS;
                         if (lease.tryAcquire(lock, timeoutMicros, new Cancellation())) {
+                            assertThat(holds)
+                                    .filteredOn(hold -> !hold.sessionId().equals(id)
+                                            && hold.lock().key() == lock.key()
+                                            && !lock.isShared()
+                                            && !grantTimestamps.containsKey(lock))
+                                    .allMatch(hold -> hold.endTimestamp() <= lease.getLastUseTimestamp());
                             grantTimestamps.putIfAbsent(lock, cluster.getState().lastTimestamp());
                         } else {
                             assertThat(timeoutMicros).isLessThan(WAIT_MICROS);

@@ -55,6 +55,12 @@ class LockSimulationTest {
         LockSimulation.runSeedsAndExpectEvents(600, seed -> new Simulation(seed).run(), Event.values());
     }
 
+    /** The leader changes without any other fault, so each holder reclaims its locks in time. */
+    @Test
+    void locksOutlastAChangeOfLeader() {
+        SimulationSeeds.runSeeds(20, seed -> new Simulation(seed).runWithChangeOfLeader());
+    }
+
     /** A row that a transaction has received under a lock. It holds the lock at least in {@code (startTimestamp, endTimestamp]}. */
     private record Hold(Object owner, long id, Mode mode, long startTimestamp, long endTimestamp, boolean isCommitted) {
         boolean overlaps(Hold other) {
@@ -85,13 +91,43 @@ class LockSimulationTest {
             super(seed, random -> random.nextBoolean() ? 1 << 20 : 8_000, TIMEOUT_NANOS);
         }
 
-        Set<Event> run() {
+        Set<Event> runWithChangeOfLeader() {
+            createJobs();
+            runPhase(1, () -> {
+                SimulatedClient holder = connect();
+                SimulatedClient rival = connect();
+                holder.raiseVersion();
+                Operation claim = createOperation("SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+                try (Transaction first = holder.beginTransaction();
+                        Transaction second = rival.beginTransaction()) {
+                    assertThat(runQuery(holder, first, claim)).containsExactly(Row.of(0L));
+                    platform.sleep(random.nextLong(LEASE_NANOS), new Cancellation());
+                    cluster.changeLeader();
+                    platform.runInBackground(() -> assertThat(connect()
+                                    .executeWrite(
+                                            "DELETE FROM jobs WHERE id = (SELECT id FROM jobs WHERE id = 0 FOR UPDATE NOWAIT)")
+                                    .error())
+                            .extracting(SqlError::state)
+                            .isEqualTo(SqlState.LOCK_NOT_AVAILABLE));
+                    assertThat(runQuery(rival, second, claim)).containsExactly(Row.of(1L));
+                    platform.sleep(random.nextLong(LEASE_NANOS, 2 * LEASE_NANOS), new Cancellation());
+                    assertThat(holder.commitInteractively(first).error()).isNull();
+                }
+            });
+            return events;
+        }
+
+        private void createJobs() {
             runPhase(1, () -> {
                 SimulatedClient client = connect();
                 client.executeDdl("CREATE TABLE jobs (id bigint PRIMARY KEY, version bigint NOT NULL)");
                 client.executeWrite(
                         "INSERT INTO jobs SELECT n, 0 FROM generate_series(0, " + (INITIAL_JOB_COUNT - 1) + ") AS n");
             });
+        }
+
+        Set<Event> run() {
+            createJobs();
             runPhaseWithFaults(SESSION_COUNT, this::runSession);
             TreeMap<Long, Long> versions = new TreeMap<>();
             LongStream.range(0, INITIAL_JOB_COUNT).forEach(id -> versions.put(id, 0L));

@@ -459,7 +459,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     /** The next leader has a prefix of the entries in flight, and their clients cannot tell which. */
-    private void changeLeader() {
+    void changeLeader() {
         sequences.changeLeader();
         int survivingCount = platform.getRandom().nextInt(batchesInFlight.size() + 1);
         for (Batch batch = batchesInFlight.poll(); batch != null; batch = batchesInFlight.poll()) {

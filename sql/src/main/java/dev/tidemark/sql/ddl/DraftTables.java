@@ -77,6 +77,16 @@ public final class DraftTables {
         return shared.withDefinitions(shared.nextId(), tables, shared.views()).withRetiredNames(shared.retiredNames());
     }
 
+    /** Returns whether two shared catalogs differ only in their drafts and their reserved ids. */
+    public static boolean haveSameDefinitions(Catalog first, Catalog second) {
+        return keepDefinitions(first).equals(keepDefinitions(second));
+    }
+
+    private static Catalog keepDefinitions(Catalog shared) {
+        return shared.withDefinitions(0, removeDrafts(shared, _ -> true).tables(), shared.views())
+                .withVersion(0);
+    }
+
     /** Returns the successor of {@code shared} with its drafts, and with all other definitions from {@code changed}. */
     public static Catalog publishChanges(Catalog shared, Catalog changed) {
         Map<Integer, TableDefinition> tables = new TreeMap<>(Maps.filterValues(shared.tables(), DraftTables::isDraft));

@@ -13,12 +13,14 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The empty tables that a first DDL step adds for the second one to fill. A statement that is interrupted between them leaves one for the next to reuse. */
-final class PendingTables {
+public final class PendingTables {
     static final String NEW_TABLE_PREFIX = "$new_";
 
     private static final String KEY_TABLE_PREFIX = "$keys_";
+    private static final String REPLACEMENT_PREFIX = "$rewrite_";
 
     private PendingTables() {}
 
@@ -58,7 +60,14 @@ final class PendingTables {
     }
 
     static String getReplacementName(int tableId) {
-        return "$rewrite_" + tableId;
+        return REPLACEMENT_PREFIX + tableId;
+    }
+
+    /** Returns the id of the table that {@code table} is the pending replacement of, or null if it is none. */
+    public static @Nullable Integer findReplacedId(TableDefinition table) {
+        return table.kind() == TableKind.SYSTEM && table.name().startsWith(REPLACEMENT_PREFIX)
+                ? Integer.valueOf(table.name().substring(REPLACEMENT_PREFIX.length()))
+                : null;
     }
 
     /** Removes the pending replacements of the table {@code tableId} whose ids satisfy {@code isSelected}. */

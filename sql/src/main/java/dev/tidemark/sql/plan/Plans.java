@@ -81,6 +81,16 @@ public final class Plans {
         return names;
     }
 
+    public static List<String> listSystemRelationNames(Plan plan) {
+        List<String> names = new ArrayList<>();
+        visitNodes(plan, node -> {
+            if (node instanceof Plan.SystemScan scan) {
+                names.add(scan.name());
+            }
+        });
+        return List.copyOf(names);
+    }
+
     public static Set<Integer> collectSequenceIds(Plan plan) {
         Set<Integer> sequenceIds = new HashSet<>();
         visitNodes(plan, node -> {

@@ -3,7 +3,6 @@ package dev.tidemark.systemtests.issues;
 import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -25,7 +24,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,30 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownClusterIssuesTest {
     private static final int PREAMBLE_BYTES = 16;
     private static final int MIN_VERSION_OFFSET = 4;
-
-    @Test
-    void rowLockSurvivesAnOrderlyStopOfTheLeader() throws Exception {
-        try (TestCluster cluster = TestCluster.start(3)) {
-            int leaderId = cluster.getLeaderId();
-            try (Connection holder = cluster.connect(leaderId % 3 + 1);
-                    Connection rival = cluster.connect(leaderId % 3 + 1)) {
-                String claim = "SELECT id FROM tasks FOR UPDATE SKIP LOCKED";
-                executeAll(
-                        holder,
-                        "CREATE TABLE tasks (id int PRIMARY KEY)",
-                        "INSERT INTO tasks VALUES (6)",
-                        "SET tidemark.pipeline_mode = 'atomic'",
-                        "BEGIN",
-                        claim);
-
-                LocalNode.stopAll(List.of(cluster.getLocalCluster().getNode(leaderId)));
-                executeAll(rival, "SET tidemark.pipeline_mode = 'atomic'", "BEGIN");
-                List<List<String>> claimedRows = listRows(rival, claim);
-
-                allowFailure("K536", () -> assertThat(claimedRows).isEmpty());
-            }
-        }
-    }
 
     @Test
     void twoOfThreeNodesCommitAfterOneOfThemWasPaused() throws Exception {

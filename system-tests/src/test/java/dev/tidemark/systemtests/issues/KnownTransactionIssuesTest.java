@@ -24,14 +24,17 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void claimOfAJobCommitsAfterAJobWithALowerIdHasArrived() throws Exception {
+    void claimWithASubqueryCommitsAfterAJobWithALowerIdHasArrived() throws Exception {
         executeAll(
                 otherClient,
                 "CREATE TABLE tasks (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text)",
+                "CREATE TABLE paused_tasks (name text)",
                 "BEGIN",
                 "INSERT INTO tasks (name) VALUES ('slow') RETURNING id");
         executeAll(client, "INSERT INTO tasks (name) VALUES ('fast')", "BEGIN");
-        long claimedId = readLong(client, "SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        long claimedId = readLong(
+                client,
+                "SELECT id FROM tasks WHERE name NOT IN (TABLE paused_tasks) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
         executeAll(otherClient, "COMMIT");
 
         expectFailure("K536", () -> assertSuccess(client, "DELETE FROM tasks WHERE id = " + claimedId, "COMMIT"));

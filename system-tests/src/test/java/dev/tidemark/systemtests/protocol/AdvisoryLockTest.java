@@ -118,6 +118,39 @@ class AdvisoryLockTest extends ProtocolFixture {
     }
 
     @Test
+    void openCursorFailsOnlyALockThatAnotherSessionHasHeldSinceTheSnapshot() {
+        observer.runQuery("INSERT INTO t SELECT generate_series(1, 10000), 0");
+        client.runQuery("BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH 1 FROM c");
+        observer.runQuery(LOCK + ";" + INCREMENT + "; SELECT pg_advisory_unlock(1)");
+        for (int round = 0; round < 2; round++) {
+            assertThat(client.runQuery("SELECT pg_advisory_lock(2); SELECT pg_advisory_unlock(2)"))
+                    .endsWith("D(t) C(SELECT 1) Z(T)");
+        }
+        assertThat(client.runQuery(LOCK)).isEqualTo("E(40001) Z(E)");
+        assertThat(isAvailable("1")).isTrue();
+    }
+
+    @Test
+    void lockFailsIfDdlHasChangedThePlanOfAnEarlierQuery() {
+        client.runQuery("BEGIN; SELECT id FROM t WHERE v = 1");
+        observer.runQuery(LOCK + "; CREATE INDEX t_v ON t (v);" + INCREMENT + "; SELECT pg_advisory_unlock(1)");
+        try (WireClient sameGateway = connect(1)) {
+            sameGateway.runQuery("TABLE t");
+            assertThat(client.runQuery(LOCK)).isEqualTo("E(40001) Z(E)");
+        } finally {
+            observer.runQuery("DROP INDEX t_v");
+        }
+    }
+
+    @Test
+    void lockThatNobodyHasHeldKeepsTheSnapshot() {
+        client.runQuery("BEGIN READ ONLY; SELECT v FROM t");
+        observer.runQuery(INCREMENT);
+        assertThat(client.runQuery("SELECT pg_advisory_xact_lock(77); SELECT v FROM t; COMMIT"))
+                .endsWith("D(0) C(SELECT 1) C(COMMIT) Z(I)");
+    }
+
+    @Test
     void deadlockThroughARowLockFailsOneSession() {
         String lockRow = "SELECT FROM t WHERE id = 0 FOR UPDATE";
         client.runQuery("BEGIN; SELECT pg_advisory_xact_lock(1)");

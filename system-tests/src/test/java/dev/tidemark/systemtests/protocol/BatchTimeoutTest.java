@@ -30,6 +30,20 @@ class BatchTimeoutTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stagedInsertOfADuplicateKeyGetsNoSuccessTag(boolean isInBlock) {
+        String insert = "INSERT INTO t SELECT n, 0 FROM generate_series(0, 40000) n";
+        client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 2000");
+        if (isInBlock) {
+            client.runQuery("BEGIN; SELECT FROM t WHERE id = -1");
+        }
+        assertThat(client.runPipeline(insert, SLOW_STATEMENT, "COMMIT"))
+                .doesNotContain("C(INSERT")
+                .containsAnyOf("E(57014)", "E(23505)");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
     @Test
     void timeoutDoesNotCutAnEarlierLargeResult() throws Exception {
         assertThat(client.runQuery("INSERT INTO t SELECT n, n FROM generate_series(1, 19999) n"))

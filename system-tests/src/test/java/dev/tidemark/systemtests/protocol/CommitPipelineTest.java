@@ -39,7 +39,7 @@ class CommitPipelineTest extends ProtocolFixture {
     }
 
     @Test
-    void errorOfAConstraintFromAfterTheSnapshotHasNoTimestamp() {
+    void errorOfAConstraintFromAfterTheSnapshotIsRetryableAndHasNoTimestamp() {
         client.runQuery("SAVEPOINT a");
         assertThat(client.runQuery(formatInsert(0))).isEqualTo("E(23505) Z(E)");
         assertThat(client.getParameter("tidemark.commit_timestamp"))
@@ -52,8 +52,10 @@ class CommitPipelineTest extends ProtocolFixture {
         try {
             // A new session makes the gateway of the client learn of the constraint.
             connect(1).close();
-            assertThat(client.runQuery("UPDATE t SET v = 100 WHERE id = 0")).isEqualTo("E(23514) Z(E)");
+            assertThat(client.runQuery("UPDATE t SET v = 100 WHERE id = 0")).isEqualTo("E(40001) Z(E)");
             assertThat(client.getCommitTimestamp()).isEqualTo(commitTimestamp);
+            assertThat(client.runQuery("ROLLBACK; BEGIN; UPDATE t SET v = 100 WHERE id = 0"))
+                    .endsWith("E(23514) Z(E)");
         } finally {
             observer.runQuery("ALTER TABLE t DROP CONSTRAINT small");
         }

@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.protocol;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -75,7 +74,7 @@ class ConcurrentDefinitionTest extends ProtocolFixture {
     }
 
     @Test
-    void statementThatRunsTwiceAfterAWriteDoesNotFail() throws Exception {
+    void statementThatRunsTwiceAfterAWriteGetsARetryableError() throws Exception {
         client.runQuery("CREATE TABLE reread (id int)");
         client.runQuery("BEGIN");
         client.addParse("query", "SELECT * FROM reread").addBind("", "query").addExecute("", 0);
@@ -86,6 +85,6 @@ class ConcurrentDefinitionTest extends ProtocolFixture {
         }
         String response = client.addBind("", "query").addExecute("", 0).sync();
         client.runQuery("ROLLBACK");
-        expectFailure("K407", () -> assertThat(response).doesNotContain("E(0A000)"));
+        assertThat(response).isEqualTo("E(40001) Z(E)");
     }
 }

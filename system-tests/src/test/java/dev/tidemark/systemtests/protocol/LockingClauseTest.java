@@ -65,6 +65,31 @@ class LockingClauseTest extends ProtocolFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD token uuid DEFAULT gen_random_uuid()",
+                "ALTER id TYPE int USING id + 10",
+                "ALTER id TYPE text; ALTER TABLE rewritten ALTER id TYPE int USING id::int"
+            })
+    void lockOfARewrittenTableConflictsWithThoseOfItsOriginal(String alteration) {
+        String claim = "SELECT id FROM rewritten ORDER BY id LIMIT 1 FOR UPDATE ";
+        observer.runQuery(
+                "DROP TABLE IF EXISTS rewritten; CREATE TABLE rewritten (id int PRIMARY KEY); INSERT INTO rewritten VALUES (1), (2)");
+        assertThat(observer.runQuery(BEGIN + claim)).contains("D(1)");
+        assertThat(client.runQuery(BEGIN + "ALTER TABLE rewritten " + alteration + "; SAVEPOINT a"))
+                .endsWith("Z(T)");
+        assertThat(client.runQuery(claim + "NOWAIT")).isEqualTo("E(55P03) Z(E)");
+        assertThat(client.runQuery("ROLLBACK TO a; SET LOCAL lock_timeout = 50;" + claim + "SKIP LOCKED"))
+                .endsWith("E(55P03) Z(E)");
+
+        assertThat(observer.runQuery("DELETE FROM rewritten WHERE id = 1; COMMIT"))
+                .endsWith(COMMITTED);
+        assertThat(client.runQuery("ROLLBACK TO a;" + claim + "SKIP LOCKED")).contains("2) C(SELECT 1)");
+        assertThat(observer.runQuery(claim + "NOWAIT")).endsWith("E(55P03) Z(I)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | SELECT v FROM t WHERE id = 0 FOR UPDATE NOWAIT | true
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE | SELECT id FROM t ORDER BY id LIMIT 1 OFFSET 1 FOR UPDATE | true
@@ -175,11 +200,22 @@ class LockingClauseTest extends ProtocolFixture {
                 .isEqualTo("5001");
     }
 
-    @Test
-    void commitValidatesRowsThatWereNotSkipped() {
-        client.runQuery(BEGIN + "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
-        observer.runQuery(formatInsert(-1));
-        assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0)      | false
+            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 7)      | false
+            SELECT id FROM t ORDER BY v LIMIT 1 FOR SHARE SKIP LOCKED   | UPDATE t SET v = -1 WHERE id = 2  | false
+            SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | UPDATE t SET v = 1 WHERE id = 0   | true
+            SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | DELETE FROM t WHERE id = 0        | true
+            SELECT v FROM t ORDER BY id LIMIT 1 FOR KEY SHARE SKIP LOCKED | UPDATE t SET v = 1 WHERE id = 0 | true
+            SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE             | INSERT INTO t VALUES (-1, 0)      | true
+            SELECT id FROM t WHERE id NOT IN (TABLE claims) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO claims VALUES (0) | true
+            UPDATE t SET v = (SELECT count(*) FROM claims) WHERE id = 0; SELECT v FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO claims VALUES (0) | true
+            """)
+    void commitValidatesOnlyTheRowsThatAClaimHasReturned(String claim, String write, boolean aborts) {
+        assertThat(client.runQuery(BEGIN + claim)).endsWith("Z(T)");
+        assertThat(observer.runQuery(write)).doesNotContain("E(");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(aborts ? ABORTED : COMMITTED);
     }
 
     @ParameterizedTest
@@ -235,6 +271,22 @@ class LockingClauseTest extends ProtocolFixture {
         observer.runQuery(INCREMENT);
         assertThat(client.runQuery("SELECT v FROM t WHERE id = 1 FOR UPDATE")).endsWith("D(9) C(SELECT 1) Z(T)");
         assertThat(client.runQuery(LOCK_FIRST_ROW)).isEqualTo("E(40001) Z(E)");
+    }
+
+    @Test
+    void lockOutlastsAnOrderlyStopOfTheLeader() throws Exception {
+        int leaderId = cluster.getLeaderId();
+        try (WireClient holder = connect(leaderId % NODE_COUNT + 1);
+                WireClient rival = connect((leaderId + 1) % NODE_COUNT + 1)) {
+            assertThat(holder.runQuery(BEGIN + LOCK_FIRST_ROW)).endsWith("C(SELECT 1) Z(T)");
+            cluster.runClusterCommand("stop", "--node", leaderId).getSuccessfulOutput();
+            assertThat(rival.queryRow(LIST_UNLOCKED)).isEqualTo("1 2");
+            assertThat(holder.runQuery(INCREMENT + "; COMMIT")).endsWith(COMMITTED);
+        } finally {
+            cluster.startStoppedNodes();
+            closeSessions();
+            openSessions();
+        }
     }
 
     @Test

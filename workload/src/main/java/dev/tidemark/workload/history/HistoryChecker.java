@@ -1,6 +1,7 @@
 package dev.tidemark.workload.history;
 
 import dev.tidemark.workload.client.ClientResult;
+import dev.tidemark.workload.client.Sql;
 import dev.tidemark.workload.history.HistoryEvent.Response;
 import dev.tidemark.workload.load.Violations;
 import java.sql.SQLException;
@@ -10,14 +11,19 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Replays events serially in timestamp order and compares each response. Confined to one thread at a time. */
 final class HistoryChecker implements AutoCloseable {
+    private static final Sql QUEUE_QUERY =
+            Sql.of("SELECT id FROM history_accounts WHERE id <= " + LockAttempts.MAX_QUEUE_ID);
+
     private final ReferenceEngine engine = new ReferenceEngine();
     private final PriorityQueue<HistoryEvent> pendingEvents = new PriorityQueue<>(HistoryEvent.REPLAY_ORDER);
     private final List<HistoryEvent> unexplainedEvents = new ArrayList<>();
@@ -31,6 +37,9 @@ final class HistoryChecker implements AutoCloseable {
 
     /** For each unexplained aborted transaction, the DDL that each replayed state still needs in order to be its snapshot. */
     private final IdentityHashMap<HistoryEvent, List<Set<String>>> requiredDdl = new IdentityHashMap<>();
+
+    /** For each account that SKIP LOCKED can select, the timestamp of the commit that has added it. */
+    private final Map<Long, Long> arrivalTimestamps = new TreeMap<>();
 
     private long lastCommitTimestamp = Long.MIN_VALUE;
 
@@ -122,7 +131,8 @@ final class HistoryChecker implements AutoCloseable {
 
     /** Applies a committed transaction and returns its expected results, or none if it should have failed. */
     private List<ClientResult> replayCommit(HistoryEvent commit) throws SQLException {
-        ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(commit.statements(), true);
+        ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(excludeLaterArrivals(commit), true);
+        recordArrivals(commit);
         for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
             if (commit.sendNanos() > ((Response.Untimed) event.response()).endNanos()) {
@@ -139,6 +149,31 @@ final class HistoryChecker implements AutoCloseable {
         }
         violations.report("missing_error", "expected SQLSTATE %s: %s", evaluation.sqlStates(), commit.describeEvent());
         return List.of();
+    }
+
+    /** SKIP LOCKED may omit a row whose commit no client had received when {@code commit} was sent. */
+    private List<Sql> excludeLaterArrivals(HistoryEvent commit) {
+        if (!(commit.response() instanceof Response.Commit response)
+                || !LockAttempts.skipsRows(commit.statements().getFirst())) {
+            return commit.statements();
+        }
+        List<List<@Nullable Object>> returnedRows =
+                response.results().getFirst().rows();
+        return LockAttempts.excludeRows(
+                commit.statements(),
+                arrivalTimestamps.entrySet().stream()
+                        .filter(arrival -> arrival.getValue() > commit.lowerBound()
+                                && !returnedRows.contains(List.<Object>of(arrival.getKey())))
+                        .map(Map.Entry::getKey)
+                        .toList());
+    }
+
+    private void recordArrivals(HistoryEvent commit) throws SQLException {
+        List<Long> ids = engine.evaluateTransaction(List.of(QUEUE_QUERY), false).results().getFirst().rows().stream()
+                .map(row -> (Long) Objects.requireNonNull(row.getFirst()))
+                .toList();
+        arrivalTimestamps.keySet().retainAll(ids);
+        ids.forEach(id -> arrivalTimestamps.putIfAbsent(id, commit.timestamp()));
     }
 
     /** Of two transactions that held one row at the same time, at most one may commit, unless both locks were shared. */

@@ -99,13 +99,7 @@ final class LockAttempts {
 
         /** Returns the statements of the transaction for its replay, in which SKIP LOCKED omits the rows that it may have skipped. */
         List<Sql> excludeSkippedRows(List<Sql> statements) {
-            if (!skipsRows() || unavailableIds.isEmpty()) {
-                return statements;
-            }
-            List<Sql> replayed = new ArrayList<>(statements);
-            String condition = " AND id NOT IN (" + Joiner.on(", ").join(unavailableIds) + ")";
-            replayed.set(0, new Sql(query.text().replace(" ORDER BY", condition + " ORDER BY"), query.parameters()));
-            return replayed;
+            return excludeRows(statements, unavailableIds);
         }
 
         /** A slow query may have repeated a request, whose first copy can start a lease after the transaction has ended. */
@@ -130,7 +124,7 @@ final class LockAttempts {
         }
 
         private boolean skipsRows() {
-            return query.text().endsWith(" SKIP LOCKED");
+            return LockAttempts.skipsRows(query);
         }
 
         private boolean isNowait() {
@@ -144,6 +138,22 @@ final class LockAttempts {
         private long getAccountId() {
             return (Long) Objects.requireNonNull(query.parameters().getFirst());
         }
+    }
+
+    static boolean skipsRows(Sql query) {
+        return query.text().endsWith(" SKIP LOCKED");
+    }
+
+    /** Returns {@code statements}, of which the first omits the rows {@code ids} if it has SKIP LOCKED. */
+    static List<Sql> excludeRows(List<Sql> statements, List<Long> ids) {
+        Sql query = statements.getFirst();
+        if (!skipsRows(query) || ids.isEmpty()) {
+            return statements;
+        }
+        List<Sql> replayed = new ArrayList<>(statements);
+        String condition = " AND id NOT IN (" + Joiner.on(", ").join(ids) + ")";
+        replayed.set(0, new Sql(query.text().replace(" ORDER BY", condition + " ORDER BY"), query.parameters()));
+        return replayed;
     }
 
     /** Call it before {@code statements} are sent. Returns null unless they start with a locking query. */

@@ -22,6 +22,7 @@ class HistoryCheckerTest {
     private static final Sql ADD_TEN =
             Sql.of("UPDATE history_accounts SET balance = balance + 10 WHERE id = 1 RETURNING balance");
     private static final Sql SUBTRACT_105 = Sql.of("UPDATE history_accounts SET balance = balance - 105 WHERE id = 1");
+    private static final long SETUP_TIMESTAMP = 10;
     private static final Sql DELETE = Sql.of("DELETE FROM history_accounts WHERE id = 1");
     private static final Sql INSERT = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (1, 1, 100)");
     private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
@@ -192,6 +193,19 @@ class HistoryCheckerTest {
         assertThat(nowait.explainsNowaitError()).isEqualTo(isExcused);
     }
 
+    @ParameterizedTest
+    @CsvSource({"14, false", "15, true"})
+    void claimMayOmitOnlyARowThatArrivedAfterItWasSent(long lowerBound, boolean isViolation) throws SQLException {
+        Sql arrival = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (2, 1, 100)");
+        Sql claim = Sql.of("SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED");
+        Response response = new Response.Commit(List.of(createRow(1)), new HoldInterval(16, 20));
+
+        assertThat(findViolations(
+                        createCommit(15, arrival, ONE_ROW),
+                        new HistoryEvent("id", 16, lowerBound, 20, List.of(claim), response)))
+                .hasSize(isViolation ? 1 : 0);
+    }
+
     @Test
     void probeAcceptsALostLeaseButNoSkipOfAnUnlockedRow() {
         List<Long> ids = List.of(1L, 2L, 3L, 4L);
@@ -316,7 +330,7 @@ class HistoryCheckerTest {
         return new HistoryEvent(
                 "id",
                 timestamp,
-                0,
+                SETUP_TIMESTAMP,
                 timestamp,
                 statements,
                 new Response.Commit(List.of(results), new HoldInterval(startNanos, timestamp)));
@@ -338,7 +352,7 @@ class HistoryCheckerTest {
     private static Set<String> findViolations(HistoryEvent... events) throws SQLException {
         Violations violations = new Violations();
         try (HistoryChecker checker = new HistoryChecker(violations)) {
-            checker.addEvent(createCommit(10, INSERT, ClientResult.ofRowCount(1)));
+            checker.addEvent(createCommit(SETUP_TIMESTAMP, INSERT, ClientResult.ofRowCount(1)));
             Arrays.stream(events).forEach(checker::addEvent);
             checker.finishReplay();
         }
