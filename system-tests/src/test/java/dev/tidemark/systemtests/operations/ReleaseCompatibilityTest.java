@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.server.admin.AdminClient;
+import dev.tidemark.server.backup.BackupRecord;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -102,14 +103,18 @@ class ReleaseCompatibilityTest {
         ReleaseArchive files = new ReleaseArchive(directory);
         files.unpackFiles(ReleaseArchive.ARCHIVE_DIRECTORY.resolve(release + ".tar.gz"));
         Manifest before = files.readManifest();
+        // A manifest has no views.
+        Catalog saved =
+                ((BackupRecord.Header) Archives.readRecords(files.getBackup()).getFirst()).catalog();
+        assertThat(saved.views()).isNotEmpty();
         try (TestCluster cluster = files.startCluster()) {
             waitUntilDurable(cluster);
+            assertThat(readCatalog(cluster).views().equals(saved.views())).isEqualTo(isKept);
         }
         Manifest after = files.readManifest();
 
         assertThat(after.catalog().clusterVersion()).isEqualTo(VersionRange.SUPPORTED.max());
         assertThat(after.catalog().tables().equals(before.catalog().tables())).isEqualTo(isKept);
-        assertThat(after.catalog().views().equals(before.catalog().views())).isEqualTo(isKept);
         assertThat(listIndexStarts(after).equals(listIndexStarts(before))).isEqualTo(isKept);
     }
 
