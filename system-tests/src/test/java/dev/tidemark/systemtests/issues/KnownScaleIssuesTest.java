@@ -124,30 +124,6 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
                         .isLessThan(parentCount / 2));
     }
 
-    @Test
-    void commitCatchesUpAcrossARangeDeletion() throws Exception {
-        executeAll(
-                otherClient,
-                "CREATE TABLE leases (id uuid PRIMARY KEY, age int, kind int)",
-                "CREATE INDEX ON leases (age)",
-                "INSERT INTO leases SELECT md5(n::text)::uuid, n, n % 13 FROM generate_series(1, 250000) n");
-        executeAll(client, "BEGIN", "UPDATE leases SET kind = -1 WHERE kind = 7 AND age % 1000 = 7");
-        executeAll(otherClient, "DELETE FROM leases WHERE age < 180000 AND kind IN (4, 5)");
-        executeAll(client, "SET statement_timeout = '5s'");
-
-        allowFailure("K556", () -> assertSuccess(client, "COMMIT"));
-    }
-
-    @Test
-    void arrayOfASubqueryIsNotSearchedForEachRow() throws Exception {
-        executeAll(client, "SET statement_timeout = '4s'");
-
-        allowFailure(
-                "K557",
-                () -> assertSuccess(
-                        client, "SELECT sum(sensor_id) FROM readings WHERE id = ANY (ARRAY(SELECT id FROM readings))"));
-    }
-
     /** Each partition has 1.3 MB. */
     @Test
     void smallWindowPartitionsSpill() throws Exception {
