@@ -34,5 +34,7 @@ enum Feature {
     /** Writes to tables with foreign keys, whose checks and cascades race. */
     FOREIGN_KEY,
     /** MERGE into those tables. */
-    MERGE
+    MERGE,
+    /** The queries of a resubmitted block return their first results. A rolling upgrade omits it, because release 0.5.0 runs them again. */
+    REPEATED_QUERY
 }

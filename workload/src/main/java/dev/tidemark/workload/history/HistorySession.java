@@ -313,10 +313,10 @@ final class HistorySession implements AutoCloseable {
         boolean isValid;
         if (first.error() == null) {
             recordResults(request, first);
-            isValid = Resubmissions.isValidDuplicate(operation, first, second, isSequential);
+            isValid = Resubmissions.isValidDuplicate(options, operation, first, second, isSequential);
         } else if (second.error() == null) {
             recordResults(request, second);
-            isValid = Resubmissions.isValidDuplicate(operation, second, first, false);
+            isValid = Resubmissions.isValidDuplicate(options, operation, second, first, false);
         } else {
             recordCommittedPrefix(request, true, null);
             long lastCommitTimestamp = request.isComplete() ? request.lowerBound : Long.MAX_VALUE;
@@ -394,7 +394,7 @@ final class HistorySession implements AutoCloseable {
         }
         if (request.isResubmittable()) {
             Reply repeated = request.sendAgain(connection);
-            if (!Resubmissions.isValidDuplicate(request.operation, reply, repeated, true)) {
+            if (!Resubmissions.isValidDuplicate(options, request.operation, reply, repeated, true)) {
                 reportReplies(request, reply, repeated);
             }
         }

@@ -116,7 +116,7 @@ final class RequestAuditor implements AutoCloseable {
                     && reply.noticeTimestamps().equals(request.commitTimestamps())
                     && (request.reply() == null
                             || Resubmissions.hasSameResults(
-                                    operation, request.reply().results(), reply.results()));
+                                    run.options(), operation, request.reply().results(), reply.results()));
         } else if (request.isComplete()) {
             isValid = isInconclusive(request, reply) || Resubmissions.isValidError(operation, reply, Long.MIN_VALUE);
         } else {

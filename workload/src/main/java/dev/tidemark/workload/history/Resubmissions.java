@@ -21,12 +21,13 @@ final class Resubmissions {
      *
      * @param isLater whether it was sent after {@code committed} was received
      */
-    static boolean isValidDuplicate(Operation operation, Reply committed, Reply other, boolean isLater) {
+    static boolean isValidDuplicate(
+            HistoryOptions options, Operation operation, Reply committed, Reply other, boolean isLater) {
         if (other.error() != null) {
             return isValidError(operation, other, isLater ? Long.MIN_VALUE : committed.commitTimestamp());
         }
         return other.noticeTimestamps().equals(committed.noticeTimestamps())
-                && hasSameResults(operation, committed.results(), other.results());
+                && hasSameResults(options, operation, committed.results(), other.results());
     }
 
     /**
@@ -51,12 +52,15 @@ final class Resubmissions {
     }
 
     /** Compares the results of the write transactions. Queries after the last of them run again. */
-    static boolean hasSameResults(Operation operation, List<ClientResult> expected, List<ClientResult> actual) {
+    static boolean hasSameResults(
+            HistoryOptions options, Operation operation, List<ClientResult> expected, List<ClientResult> actual) {
+        boolean skipsQueries = operation.kind().isStepwise() && !options.hasFeature(Feature.REPEATED_QUERY);
         List<Sql> recordedStatements = operation.transactions().subList(0, operation.getWriteCount()).stream()
                 .flatMap(transaction -> transaction.statements().stream())
                 .toList();
         return actual.size() == expected.size()
                 && IntStream.range(0, recordedStatements.size())
+                        .filter(index -> !(skipsQueries && Statements.isQuery(recordedStatements.get(index))))
                         .allMatch(index -> expected.get(index)
                                 .describeDifference(actual.get(index))
                                 .isEmpty());

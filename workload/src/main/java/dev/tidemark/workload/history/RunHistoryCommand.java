@@ -153,7 +153,9 @@ public final class RunHistoryCommand implements Callable<Integer> {
         if (names.equals("all") && clusterOptions.zoneCount < FaultKind.MIN_ZONE_COUNT) {
             kinds.removeAll(FaultKind.ZONE_KINDS);
         }
-        if (names.equals("all") && clusterOptions.nextLauncher == null) {
+        if (clusterOptions.nextLauncher != null) {
+            features.remove(Feature.REPEATED_QUERY);
+        } else if (names.equals("all")) {
             kinds.remove(FaultKind.ROLLING_UPGRADE);
         }
         HistoryOptions options = HistoryOptions.ofDefaultRetentions(features);

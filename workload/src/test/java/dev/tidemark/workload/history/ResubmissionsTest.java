@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +57,12 @@ class ResubmissionsTest {
     }
 
     private static boolean isValidDuplicate(Reply other, boolean isLater) {
-        return Resubmissions.isValidDuplicate(WRITE_THEN_READ, createSuccess(COMMIT_TIMESTAMP, 3, 0), other, isLater);
+        return Resubmissions.isValidDuplicate(
+                HistoryOptions.ofDefaultRetentions(EnumSet.allOf(Feature.class)),
+                WRITE_THEN_READ,
+                createSuccess(COMMIT_TIMESTAMP, 3, 0),
+                other,
+                isLater);
     }
 
     private static Reply createSuccess(long timestamp, long writtenRowCount, long readRowCount) {
