@@ -38,7 +38,7 @@ Below cluster version 0.6 a request has ranges in place of hashes, and large rea
 
 In the order in which it should be done:
 
-1. **A write whose join is driven by a scan of a table,** such as an upsert from a staging table, restarts in `ParallelJoinNode` after 1,024 to 16,384 rows. It then catches up on all changes of the joined table, and its helpers may read that table whole. Let the helpers add their look-up keys to a `KeySummary` of the resumed scan.
+1. **A write whose join is driven by a scan of a table,** such as an upsert from a staging table ([K785](bug-k785-scanned-join-catches-up-on-all-rows.md)), restarts in `ParallelJoinNode` after 1,024 to 16,384 rows. It then catches up on all changes of the joined table, and its helpers may read that table whole. Let the helpers add their look-up keys to a `KeySummary` of the resumed scan.
 2. **A right input that is more than a filtered scan,** such as an aggregate by key or another join, still resumes on all keys past the join's limit. One without an index is still read whole.
 3. **A staged commit has no hashes** for indexes that are not unique, for computed keys, or for rows that workers evaluate, unless they were read by primary key. Readers by such keys get a mismatch and one cheap catch-up. Workers could return the hashes with each page.
 4. **Past 2^20 keys** a statement counts as a range again. Several ranges, or hashes for each partition that workers check, would remove that limit.
