@@ -46,15 +46,19 @@ final class LockLeaseRenewer {
     }
 
     private void renewLeases() {
+        boolean hasTimedOut = false;
         while (true) {
-            platform.sleep(INTERVAL_NANOS, new Cancellation());
+            // A call that has timed out has taken an interval, and a new leader may be waiting for the claims.
+            if (!hasTimedOut) {
+                platform.sleep(INTERVAL_NANOS, new Cancellation());
+            }
             List<Long> renewedIds = listOwnersOrStop();
             if (renewedIds.isEmpty()) {
                 return;
             }
-            if (sequencer.tryCall(new LockRequest.Renew(renewedIds), CALL_TIMEOUT_MILLIS)
-                            instanceof SequencerResponse.Done done
-                    && done.value() != 0) {
+            SequencerResponse.Done done = sequencer.tryCall(new LockRequest.Renew(renewedIds), CALL_TIMEOUT_MILLIS);
+            hasTimedOut = done == null;
+            if (done != null && done.value() != 0) {
                 List<LockRequest.Claim> claims = listClaimSuppliers().stream()
                         .map(Supplier::get)
                         .filter(Objects::nonNull)

@@ -34,11 +34,13 @@ class BatchTimeoutTest extends ProtocolFixture {
     @ValueSource(booleans = {false, true})
     void stagedInsertOfADuplicateKeyGetsNoSuccessTag(boolean isInBlock) {
         String insert = "INSERT INTO t SELECT n, 0 FROM generate_series(0, 40000) n";
-        client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 2000");
+        // A statement that reads the table would make the gateway probe the keys.
+        String slowInsert = "INSERT INTO t SELECT n, 0 FROM generate_series(1, 2000000000) n WHERE md5(n::text) = ''";
+        client.runQuery("SET tidemark.pipeline_mode = 'atomic'; SET statement_timeout = 4000");
         if (isInBlock) {
             client.runQuery("BEGIN; SELECT FROM t WHERE id = -1");
         }
-        assertThat(client.runPipeline(insert, SLOW_STATEMENT, "COMMIT"))
+        assertThat(client.runPipeline(insert, slowInsert, "COMMIT"))
                 .doesNotContain("C(INSERT")
                 .containsAnyOf("E(57014)", "E(23505)");
         assertThat(readTable()).isEqualTo("0=0");
