@@ -138,7 +138,11 @@ final class RequestAuditor implements AutoCloseable {
         Reply reply = sendOperation(label, database, request, other);
         // TM001 says that the statements are the same, so only a write that is answered before the changed one may get
         // it.
-        boolean mayAnswerPrefix = database.equals(run.database())
+        // An outcome of release 0.5.0 cannot tell that a query is that of another user.
+        boolean mayPassForOwner = other.kind().isStepwise()
+                && Statements.isQuery(other.getStatements().getFirst())
+                && !run.options().hasFeature(Feature.REPEATED_QUERY);
+        boolean mayAnswerPrefix = (database.equals(run.database()) || mayPassForOwner)
                 && (other.transactions().size() > 1 || other.kind().isStepwise());
         boolean isMisleading = reply.getEnding().equals(Resubmissions.RESULTS_NOT_RETAINED) && !mayAnswerPrefix;
         if (isMisleading
