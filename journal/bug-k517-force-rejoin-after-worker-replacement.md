@@ -8,6 +8,8 @@
 
 **Fix.** From cluster version 6 on, a worker also offers the retained checkpoints of the log replicas that lag, and the receiver copies them after the current one.
 
+The first fix failed in one of two runs on real nodes. It omitted a retained checkpoint that was also the current one, and the receiver replaced that before it had learned where the log replicas end.
+
 **Rejected.** Refusing `drain` while a log replica is down would not cover a repair. Keeping the old worker's files would not help once its machine is gone.
 
 **Cost.** While a log replica is down, a copy also transfers the runs that merges have replaced since, at most the partition's size for each retained checkpoint. They are skipped, with a warning, if they do not fit or are damaged.

@@ -181,24 +181,33 @@ class WorkerRecoveryTest {
         assertItems(2, ROW_COUNT);
     }
 
-    /** Log replica 9 stops early. The later entries drop the table, so only a retained checkpoint has its rows. */
-    @Test
-    void newWorkerCopiesTheCheckpointThatAStoppedLogReplicaNeeds() throws IOException {
+    /** Log replica 9 stops early. The later entries drop the table, so only a retained checkpoint has its rows. That may be the copied one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newWorkerCopiesTheCheckpointThatAStoppedLogReplicaNeeds(boolean isCopiedBeforeDrop) throws IOException {
         long survivingTimestamp = log.appendEntry(createCatalogChangeAtLatestVersion(ITEMS));
         checkpointAndTruncate();
         reportLogTimestamp(9, survivingTimestamp);
         Path source = directory.resolve("1");
         waitUntil(() -> Files.exists(source.resolve("partition-0/retained-9"))
                 && Files.exists(source.resolve("partition-1/retained-9")));
-        log.appendEntry(createCatalogChangeAtLatestVersion());
-        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
-        checkpointAndTruncate();
+        Runnable drop = () -> {
+            log.appendEntry(createCatalogChangeAtLatestVersion());
+            log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+            checkpointAndTruncate();
+        };
+        if (!isCopiedBeforeDrop) {
+            drop.run();
+        }
         stopWorker(2);
         assignPartitions(1, 3);
         workers.get(1).updateTopology(topology);
         startWorker(3);
         waitUntil(() ->
                 workers.get(3).findServingReplica(0) != null && workers.get(3).findServingReplica(1) != null);
+        if (isCopiedBeforeDrop) {
+            drop.run();
+        }
         stopWorker(3);
 
         ClusterState surviving =

@@ -152,10 +152,10 @@ public final class RetainedCheckpoints {
     }
 
     /**
-     * Returns by file name the checkpoints before {@code timestamp} of the log replicas that lag, which a copy of the partition needs too.
+     * Returns by file name the checkpoints that a copy of {@code offered} must retain: that one, or earlier ones for log replicas that lag.
      * It links their runs into {@code target}. The caller must hold a pin of the run directory.
      */
-    public Map<String, Manifest> linkLaggingCheckpoints(long timestamp, Path target) throws IOException {
+    public Map<String, Manifest> linkLaggingCheckpoints(Manifest offered, Path target) throws IOException {
         lock.lock();
         try {
             Map<String, Manifest> manifestsByName = new TreeMap<>();
@@ -163,7 +163,10 @@ public final class RetainedCheckpoints {
                 String name = link.getFileName().toString();
                 boolean isLagging = name.endsWith(NEXT_SUFFIX)
                         || manifestsByLink.containsKey(directory.resolve(name + NEXT_SUFFIX));
-                if (isLagging && manifest.timestamp() < timestamp && isComplete(manifest)) {
+                if (manifest.timestamp() >= offered.timestamp()) {
+                    // The copy would replace this checkpoint before it has learned where the log replicas end.
+                    manifestsByName.put(name, offered);
+                } else if (isLagging && isComplete(manifest)) {
                     manifestsByName.put(name, manifest);
                 }
             });

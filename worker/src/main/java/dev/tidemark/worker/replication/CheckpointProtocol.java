@@ -34,7 +34,7 @@ final class CheckpointProtocol {
     /**
      * A checkpoint whose runs are kept until {@code lease} is closed or has been unused for a while.
      *
-     * @param retained the earlier checkpoints that lagging log replicas need, by file name. The lease has their runs too.
+     * @param retained the checkpoints that the log replicas need after an override, by file name. The lease has their runs too.
      * @param retainedBytes the size of the runs that only those list
      */
     @Tag(0x972718D8)

@@ -113,7 +113,7 @@ public final class CheckpointServer implements AutoCloseable {
                 byteCount += Files.size(file);
             }
             Map<String, Manifest> retained = manifest.catalog().hasReached(ClusterVersion.V0_6)
-                    ? replica.getRetainedCheckpoints().linkLaggingCheckpoints(manifest.timestamp(), links)
+                    ? replica.getRetainedCheckpoints().linkLaggingCheckpoints(manifest, links)
                     : Map.of();
             long linkedBytes = 0;
             for (Path link : MoreFiles.listFiles(links)) {
