@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import dev.tidemark.log.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +28,8 @@ class ArchiveSimulationTest {
             try {
                 simulation.runFaults();
                 gapCount += simulation.checkArchive() - 1;
+                simulation.runDamagedWrites();
+                simulation.checkArchive();
             } catch (AssertionError | IOException failure) {
                 throw new AssertionError("seed " + seed, failure);
             }
@@ -112,10 +113,19 @@ class ArchiveSimulationTest {
                 }
             }
             store.failsNow = () -> false;
-            Arrays.fill(archivers, null);
-            for (int step = 0; step < 160; step++) {
-                boolean damages = step < 60;
-                store.damagesNow = () -> damages && random.nextInt(3) == 0;
+            runSingleArchiver(100);
+        }
+
+        void runDamagedWrites() throws InterruptedException {
+            store.damagesNow = () -> random.nextInt(3) == 0;
+            runSingleArchiver(60);
+            store.damagesNow = () -> false;
+            runSingleArchiver(100);
+        }
+
+        /** Keeps the state of the archiver, so that one that is stuck fails {@link #checkArchive}. */
+        private void runSingleArchiver(int stepCount) throws InterruptedException {
+            for (int step = 0; step < stepCount; step++) {
                 log.appendEntry();
                 runArchiver(0);
             }
