@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Replaces the outcomes that the new cluster recorded before the restore where the backup, which has the writes, contradicts them. */
 final class TargetOutcomes {
@@ -28,7 +29,7 @@ final class TargetOutcomes {
     /** The keys of conflicting rows that workers may discard at any time, so that no transaction may delete them. */
     private final Set<TransactionId> expiringIds = new HashSet<>();
 
-    private record StoredRow(int tableId, Row row) {}
+    record StoredRow(int tableId, Row row) {}
 
     TargetOutcomes(ClusterCoordinator coordinator) {
         this.coordinator = coordinator;
@@ -77,15 +78,15 @@ final class TargetOutcomes {
         if (horizon != null && !rowsById.isEmpty()) {
             BackupFile.readBlocks(file, block -> {
                 if (block.hasOutcomes()) {
-                    block.rows().forEach(row -> collectConflicts(row, rowsById, conflicts));
+                    block.rows().forEach(row -> collectConflicts(row, rowsById, conflicts, System.err::println));
                 }
             });
         }
         return conflicts;
     }
 
-    private static void collectConflicts(
-            Row savedRow, Map<TransactionId, StoredRow> rowsById, Set<StoredRow> conflicts) {
+    static void collectConflicts(
+            Row savedRow, Map<TransactionId, StoredRow> rowsById, Set<StoredRow> conflicts, Consumer<String> warnings) {
         for (Outcome outcome : OutcomeRow.decode(savedRow)) {
             StoredRow conflict = rowsById.get(outcome.id());
             if (conflict != null
@@ -94,9 +95,9 @@ final class TargetOutcomes {
                     && isFence(conflict)
                     && !OutcomeRow.decode(conflict.row()).getFirst().isUnknown()) {
                 // Only release 0.5.0 gave that answer before a restore.
-                System.err.printf(
-                        "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed%n",
-                        ((TransactionId.Request) outcome.id()).text());
+                warnings.accept(
+                        "warning: request id \"%s\" is committed in the backup, but the new cluster has reported it as not_committed"
+                                .formatted(((TransactionId.Request) outcome.id()).text()));
             }
             // A later purge of the restored outcome needs the key of this marker.
             if (outcome.id() instanceof TransactionId.Request id
