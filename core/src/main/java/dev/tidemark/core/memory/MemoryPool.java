@@ -531,6 +531,7 @@ public final class MemoryPool {
                     blockedWaiter.compareAndSet(waiter, null);
                 }
                 long stalledNanos = System.nanoTime() - progressNanos;
+                refusals.checkOwnSize(waiter, stalledNanos, getMaxGrantLimitBytes(waiter), largeLimitBytes);
                 if (waiter.evicted) {
                     // Otherwise the session's next message takes the released memory before the older statement does.
                     sessionMemory.releaseQueuePosition();

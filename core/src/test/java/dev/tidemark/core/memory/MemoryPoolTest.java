@@ -16,7 +16,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryPoolTest {
     private static final long MEBIBYTE = 1 << 20;
@@ -55,6 +58,28 @@ class MemoryPoolTest {
     void workThatCanNeverFitFailsWithoutWaiting() {
         assertFails(SqlState.OUT_OF_MEMORY, () -> openContext(LONG_WAIT_MILLIS).acquireBytes(LARGE_LIMIT_BYTES + 1));
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    /** The idle sessions stop the growth slightly below the limit. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "16, 0", "0, 20", "1, 20", "16, 20"})
+    void loneWorkThatOutgrowsThePoolIsOutOfMemory(int inputMebibytes, int idleSessionCount) {
+        IntStream.range(0, idleSessionCount).forEach(_ -> openContext(0).addBytes(MemoryPool.GUARANTEED_BYTES));
+        MemoryContext input = openContext(0);
+        input.addBytes(inputMebibytes * MEBIBYTE);
+        MemoryContext work = pool.openContext(Cancellation::new, 1_000, () -> {}, input);
+
+        assertFails(
+                SqlState.OUT_OF_MEMORY,
+                () -> LongStream.range(0, CAPACITY_BYTES >> 16).forEach(_ -> work.reserveBytes(1 << 16)));
+        assertThat(pool.getUsedBytes()).isGreaterThan(LARGE_LIMIT_BYTES);
+    }
+
+    @Test
+    void workThatFitsWithoutManyOtherSessionsMayRetry() {
+        IntStream.range(0, 200).forEach(_ -> openContext(0).addBytes(MemoryPool.GUARANTEED_BYTES));
+
+        assertFails(SqlState.INSUFFICIENT_RESOURCES, () -> openContext(1_000).acquireBytes(52 * MEBIBYTE));
     }
 
     @Test
