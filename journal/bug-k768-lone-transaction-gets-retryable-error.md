@@ -12,6 +12,6 @@ It remains 53000 if the waiter would fit without other sessions and those hold o
 
 **Rejected.** Adding only the session's memory to the old check leaves the error wrong as soon as another connection is open.
 
-**Cost.** A statement within a 64th of the limit can get 53200 although it would fit once other connections close. The large INSERT of K559 should succeed instead, and was not changed.
+**Cost.** A statement within a 64th of the limit can get 53200 although it would fit once other connections close. The large INSERT of K559 had the same wait. It now gets 53200, but should succeed.
 
 **Test.** `MemoryPoolTest.loneWorkThatOutgrowsThePoolIsOutOfMemory` and `workThatFitsWithoutManyOtherSessionsMayRetry`.
