@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,47 +83,39 @@ public final class StatementChanges {
      * @param versionIndex see {@link StatementChange}
      */
     static List<StatementChange> orderChanges(PublishedTable table, int versionIndex, List<RowChange> changes) {
-        List<RowChange> ordered = new ArrayList<>(changes.size());
+        List<RowChange> deletions = new ArrayList<>();
         List<RowChange> updates = new ArrayList<>();
         List<RowChange> insertions = new ArrayList<>();
         for (RowChange change : changes) {
             if (!(change.oldRow() instanceof Row oldRow)) {
                 insertions.add(change);
             } else if (!(change.newRow() instanceof Row newRow)) {
-                ordered.add(change);
+                deletions.add(change);
             } else if (PublishedTable.changesColumns(table.addedKey(), oldRow, newRow)) {
-                ordered.add(selectPart(change, UpdateOrder.Part.DELETION));
-                insertions.add(selectPart(change, UpdateOrder.Part.INSERTION));
+                deletions.add(new RowChange(change.key(), oldRow, null));
+                insertions.add(new RowChange(change.key(), null, newRow));
             } else {
                 updates.add(change);
             }
         }
-        ordered.addAll(updates.size() < 2 || table.uniqueKeys().isEmpty() ? updates : orderUpdates(table, updates));
-        ordered.addAll(insertions);
-        return ordered.stream()
-                .map(change -> new StatementChange(
-                        FeedPhase.AFTER_REWRITE, table.id(), versionIndex, change.oldRow(), change.newRow()))
-                .toList();
-    }
-
-    /** A publication of only some operations would omit a part of a split update, so its tables get whole ones. */
-    private static List<RowChange> orderUpdates(PublishedTable table, List<RowChange> updates) {
-        UniqueKeys keys = new UniqueKeys(table);
-        List<RowChange> ordered = new ArrayList<>(updates.size());
-        for (UpdateOrder.Step step : UpdateOrder.orderUpdates(updates.stream()
-                .map(update -> keys.computeTransfer(
-                        Objects.requireNonNull(update.oldRow()), Objects.requireNonNull(update.newRow())))
-                .toList())) {
-            if (!table.omitsOperations()) {
-                ordered.add(selectPart(updates.get(step.index()), step.part()));
-            } else if (step.part() != UpdateOrder.Part.DELETION) {
-                ordered.add(updates.get(step.index()));
-            }
+        List<StatementChange> ordered = new ArrayList<>(changes.size());
+        BiConsumer<RowChange, UpdateOrder.Part> adder = (change, part) -> ordered.add(new StatementChange(
+                FeedPhase.AFTER_REWRITE, table.id(), versionIndex, change.oldRow(), change.newRow(), part));
+        deletions.forEach(change -> adder.accept(change, UpdateOrder.Part.WHOLE));
+        if (updates.size() < 2 || table.uniqueKeys().isEmpty()) {
+            updates.forEach(change -> adder.accept(change, UpdateOrder.Part.WHOLE));
+        } else {
+            orderUpdates(table, updates).forEach(step -> adder.accept(updates.get(step.index()), step.part()));
         }
+        insertions.forEach(change -> adder.accept(change, UpdateOrder.Part.WHOLE));
         return ordered;
     }
 
-    private static RowChange selectPart(RowChange update, UpdateOrder.Part part) {
-        return new RowChange(update.key(), part.selectOldRow(update.oldRow()), part.selectNewRow(update.newRow()));
+    private static List<UpdateOrder.Step> orderUpdates(PublishedTable table, List<RowChange> updates) {
+        UniqueKeys keys = new UniqueKeys(table);
+        return UpdateOrder.orderUpdates(updates.stream()
+                .map(update -> keys.computeTransfer(
+                        Objects.requireNonNull(update.oldRow()), Objects.requireNonNull(update.newRow())))
+                .toList());
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.commit.format;
 
 import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -13,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * SystemTables#STATEMENT_CHANGES}. All those of a transaction are in one partition, whose history therefore has them in order.
  *
  * @param versionIndex selects among the {@link PublishedTable#statementTables}, and is 0 if there are none
+ * @param part other than {@code WHOLE} only from cluster version 6. Each part has both rows, because a stream decides whether to split
  */
 public record StatementChange(
         FeedPhase phase,
         int tableId,
         int versionIndex,
         @Nullable Row oldRow,
-        @Nullable Row newRow) {
+        @Nullable Row newRow,
+        UpdateOrder.Part part) {
+    public StatementChange(FeedPhase phase, int tableId, int versionIndex, @Nullable Row oldRow, @Nullable Row newRow) {
+        this(phase, tableId, versionIndex, oldRow, newRow, UpdateOrder.Part.WHOLE);
+    }
+
     /** Returns the change without rows that has a {@code phase} for which {@link FeedPhase#isMarker} holds. */
     public static StatementChange createMarker(FeedPhase phase, int tableId) {
         return new StatementChange(phase, tableId, 0, null, null);
@@ -33,7 +40,7 @@ public record StatementChange(
                 Row.of(
                         index,
                         phase == FeedPhase.AFTER_REWRITE || phase == FeedPhase.SKIP_NET_CHANGES,
-                        (long) versionIndex << Integer.SIZE | tableId,
+                        new ChangeHeader(tableId, versionIndex, part).encode(),
                         encodeRow(oldRow),
                         encodeRow(newRow)));
     }
@@ -41,16 +48,18 @@ public record StatementChange(
     /** Returns the change in a {@code row} of {@link #createInsertion}. */
     public static StatementChange decodeInsertion(Row row) {
         boolean replacesNetChanges = Objects.equals(row.get(1), true);
-        int tableId = (int) row.getLong(2);
+        ChangeHeader header = ChangeHeader.decode(row.getLong(2));
         if (row.get(3) == null && row.get(4) == null) {
-            return createMarker(replacesNetChanges ? FeedPhase.SKIP_NET_CHANGES : FeedPhase.SPLIT_NET_UPDATES, tableId);
+            return createMarker(
+                    replacesNetChanges ? FeedPhase.SKIP_NET_CHANGES : FeedPhase.SPLIT_NET_UPDATES, header.tableId());
         }
         return new StatementChange(
                 replacesNetChanges ? FeedPhase.AFTER_REWRITE : FeedPhase.TRANSIENT,
-                tableId,
-                (int) (row.getLong(2) >>> Integer.SIZE),
+                header.tableId(),
+                header.versionIndex(),
                 decodeRow(row.get(3)),
-                decodeRow(row.get(4)));
+                decodeRow(row.get(4)),
+                header.part());
     }
 
     private static @Nullable Bytes encodeRow(@Nullable Row row) {

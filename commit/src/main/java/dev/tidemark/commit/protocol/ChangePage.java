@@ -1,6 +1,8 @@
 package dev.tidemark.commit.protocol;
 
+import dev.tidemark.commit.format.ChangeHeader;
 import dev.tidemark.commit.format.FeedPhase;
+import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
@@ -42,10 +44,18 @@ public record ChangePage(
             int tableId,
             int versionIndex,
             @Nullable Row oldRow,
-            @Nullable Row newRow) {
+            @Nullable Row newRow,
+            UpdateOrder.Part part) {
         /** Creates a net change. */
         public KeyChange(long timestamp, int tableId, @Nullable Row oldRow, @Nullable Row newRow) {
-            this(timestamp, FeedPhase.classifyNetChange(oldRow, newRow), tableId, 0, oldRow, newRow);
+            this(
+                    timestamp,
+                    FeedPhase.classifyNetChange(oldRow, newRow),
+                    tableId,
+                    0,
+                    oldRow,
+                    newRow,
+                    UpdateOrder.Part.WHOLE);
         }
 
         public long getByteCount() {
@@ -57,7 +67,7 @@ public record ChangePage(
     public static void writeChange(ByteWriter writer, KeyChange change) {
         writer.writeFixedLong(change.timestamp());
         writer.writeByte(change.phase().getCode());
-        writer.writeUnsigned((long) change.versionIndex() << Integer.SIZE | change.tableId());
+        writer.writeUnsigned(new ChangeHeader(change.tableId(), change.versionIndex(), change.part()).encode());
         writer.writeBytes(change.oldRow() == null ? NO_ROW : change.oldRow().getEncoded());
         writer.writeBytes(change.newRow() == null ? NO_ROW : change.newRow().getEncoded());
     }
@@ -65,14 +75,15 @@ public record ChangePage(
     public static KeyChange readChange(ByteReader reader) {
         long timestamp = reader.readFixedLong();
         FeedPhase phase = FeedPhase.decode(reader.readByte());
-        long tableVersion = reader.readUnsigned();
+        ChangeHeader header = ChangeHeader.decode(reader.readUnsigned());
         return new KeyChange(
                 timestamp,
                 phase,
-                (int) tableVersion,
-                (int) (tableVersion >>> Integer.SIZE),
+                header.tableId(),
+                header.versionIndex(),
                 readRow(reader),
-                readRow(reader));
+                readRow(reader),
+                header.part());
     }
 
     /** Returns the page that {@link #toResponse} has put into {@code response}. */

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.slot;
 
+import com.google.common.hash.Hashing;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
@@ -14,7 +15,10 @@ public final class UniqueKeys {
     private final PublishedTable table;
     private final List<ComputedKeys> evaluators;
 
-    /** The values of unique keys that an update makes available to other rows, and those that it needs. They include the table's id. */
+    /**
+     * The values of unique keys that an update makes available to other rows, and those that it needs. Each is a 128-bit hash that includes the
+     * table's id, because the value of an expression can be far larger than its row.
+     */
     public record Transfer(List<Bytes> releasedKeys, List<Bytes> acquiredKeys) {}
 
     public UniqueKeys(PublishedTable table) {
@@ -27,8 +31,8 @@ public final class UniqueKeys {
         Row paddedOldRow = padRow(oldRow);
         Row paddedNewRow = padRow(newRow);
         for (int index = 0; index < evaluators.size(); index++) {
-            Bytes oldKey = encodeKey(index, paddedOldRow);
-            Bytes newKey = encodeKey(index, paddedNewRow);
+            Bytes oldKey = hashKey(index, paddedOldRow);
+            Bytes newKey = hashKey(index, paddedNewRow);
             if (oldKey != null && !oldKey.equals(newKey)) {
                 transfer.releasedKeys().add(oldKey);
             }
@@ -40,11 +44,14 @@ public final class UniqueKeys {
     }
 
     /** Returns null if the key has a NULL, and so conflicts with no other. */
-    private @Nullable Bytes encodeKey(int index, Row row) {
+    private @Nullable Bytes hashKey(int index, Row row) {
         Row key = evaluators.get(index).evaluateKeys(row);
-        return Arrays.asList(key.getValues()).contains(null)
-                ? null
-                : KeyCodec.encodeRow(Row.of((long) table.id(), (long) index).concat(key));
+        if (Arrays.asList(key.getValues()).contains(null)) {
+            return null;
+        }
+        Bytes encoded =
+                KeyCodec.encodeRow(Row.of((long) table.id(), (long) index).concat(key));
+        return Bytes.wrap(Hashing.murmur3_128().hashBytes(encoded.getArray()).asBytes());
     }
 
     private Row padRow(Row storedRow) {

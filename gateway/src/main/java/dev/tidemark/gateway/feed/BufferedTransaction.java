@@ -64,8 +64,6 @@ final class BufferedTransaction implements TransactionCursor {
             UpdateOrder.Step step = unreadSteps.next();
             return tables.resolveChange(uniqueUpdates.get(step.index()), step.part());
         }
-        return nextIndex < changes.size()
-                ? tables.resolveChange(changes.get(nextIndex++), UpdateOrder.Part.WHOLE)
-                : null;
+        return nextIndex < changes.size() ? tables.resolveChange(changes.get(nextIndex++)) : null;
     }
 }

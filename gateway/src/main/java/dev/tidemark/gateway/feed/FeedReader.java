@@ -32,8 +32,11 @@ public final class FeedReader implements AutoCloseable {
     private static final int CHANGE_OBJECT_BYTES = 128;
     private static final int RESERVATION_STEP_BYTES = 64 << 10;
 
-    /** The keys of an update and its index in their order. */
-    private static final int UNIQUE_UPDATE_BYTES = 384;
+    /** The lists of an update's keys, and its index in the order of the updates. */
+    private static final int UNIQUE_UPDATE_BYTES = 192;
+
+    /** The hashes of the old and the new value of one unique key, and an entry of their map. */
+    private static final int UNIQUE_KEY_BYTES = 192;
 
     private final Coordinator coordinator;
     private final LongFunction<FeedState> feedFetcher;
@@ -162,7 +165,10 @@ public final class FeedReader implements AutoCloseable {
             byteCount += CHANGE_OBJECT_BYTES + change.getByteCount();
             heapBytes += CHANGE_OBJECT_BYTES
                     + change.getByteCount()
-                    + (change.phase() == FeedPhase.UNIQUE_UPDATE ? UNIQUE_UPDATE_BYTES : 0);
+                    + (change.phase() == FeedPhase.UNIQUE_UPDATE
+                            ? UNIQUE_UPDATE_BYTES
+                                    + (long) UNIQUE_KEY_BYTES * scope.tables().countUniqueKeys(change.tableId())
+                            : 0);
             if (heapBytes - reservedBytes >= RESERVATION_STEP_BYTES) {
                 long addedBytes = heapBytes - reservedBytes;
                 reservedBytes = heapBytes;

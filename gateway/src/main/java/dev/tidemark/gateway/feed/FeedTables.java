@@ -56,6 +56,15 @@ final class FeedTables {
                 .reduce(0, Math::max);
     }
 
+    /** Returns the number of unique keys of the table {@code tableId}. */
+    int countUniqueKeys(int tableId) {
+        return getTable(tableId).uniqueKeys().size();
+    }
+
+    FeedChange resolveChange(KeyChange change) {
+        return resolveChange(change, change.part());
+    }
+
     FeedChange resolveChange(KeyChange change, UpdateOrder.Part part) {
         return new FeedChange(
                 getTable(change.tableId()).getStatementTable(change.versionIndex()),

@@ -101,7 +101,7 @@ final class LargeTransaction implements TransactionCursor {
                 return scope.tables().resolveChange(change, splitPart);
             }
             if (splitPart != Part.INSERTION) {
-                return scope.tables().resolveChange(change, Part.WHOLE);
+                return scope.tables().resolveChange(change);
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.feed;
 
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
+import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.gateway.read.ChangePageCursor;
@@ -92,6 +93,10 @@ public final class TransientRowReader {
         Map<Integer, List<Row>> deletedRows = new HashMap<>();
         Map<TableRow, List<Row>> versionsByLastRow = new HashMap<>();
         while (changes.pollChange() instanceof KeyChange change) {
+            if (change.part() == UpdateOrder.Part.DELETION) {
+                // The other part of this update follows, and has both rows too.
+                continue;
+            }
             List<Row> versions = change.oldRow() instanceof Row oldRow
                     ? versionsByLastRow.remove(new TableRow(change.tableId(), oldRow))
                     : new ArrayList<>(1);

@@ -335,7 +335,11 @@ public final class Subscription implements UpdateCursor {
                 piece.addAll(batch);
             }
         }
-        SqlError error = batch == null ? dataflow.getErrors().findFirst() : null;
+        // No commit has the transient rows, so a client could not correct one that fails. The next step retracts their
+        // errors.
+        SqlError error = batch == null && pendingStep != Step.ROWS_ADDED
+                ? dataflow.getErrors().findFirst()
+                : null;
         if (error != null) {
             if (output.isEmpty()) {
                 throw error.toException();

@@ -1,9 +1,11 @@
 package dev.tidemark.systemtests.feed;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
@@ -70,6 +72,52 @@ class SlotSubscriptionTest {
         assertThat(readChanges("SELECT o.id, payload FROM orders o LEFT JOIN outbox e ON o.id = e.order_id"))
                 .containsExactly("1 7 null", "1 7 placed", "-1 7 placed", "1 7 paid", "-1 7 paid");
         assertThat(readChanges("SELECT count(*) FROM outbox")).containsExactlyInAnyOrder("-1 0", "1 1");
+    }
+
+    @Test
+    void onlyACommittedRowCanFailTheQuery() throws SQLException {
+        executeAll(
+                connection,
+                "INSERT INTO orders VALUES (7, 'ada')",
+                "BEGIN; INSERT INTO outbox VALUES (1, 7, 'ada', ''); UPDATE outbox SET payload = '5'; DELETE FROM outbox; COMMIT",
+                "INSERT INTO outbox VALUES (2, 7, 'ada', '6')");
+
+        String query = "SELECT payload::int FROM outbox e";
+        for (String suffix : List.of(
+                "",
+                " WHERE payload::int > 0",
+                " JOIN orders o ON o.id = e.order_id",
+                " JOIN orders o ON o.id > payload::int",
+                " JOIN orders o ON o.id = payload::int / 5 + 6")) {
+            assertThat(readChanges(query + suffix)).as(suffix).containsExactly("1 5", "-1 5", "1 6");
+        }
+        executeAll(connection, "INSERT INTO outbox VALUES (3, 7, 'ada', '')");
+        assertThatThrownBy(() -> readChanges(query))
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22P02"));
+    }
+
+    @Test
+    void swapOfUniqueValuesDeletesNoRow() throws SQLException {
+        executeAll(
+                connection,
+                "ALTER TABLE outbox ADD UNIQUE (order_id)",
+                "BEGIN; INSERT INTO outbox VALUES (1, 1), (2, 2), (3, 3); DELETE FROM outbox WHERE id = 3;"
+                        + " UPDATE outbox SET order_id = 3 - order_id; COMMIT");
+
+        assertThat(readChanges("SELECT id, order_id FROM outbox"))
+                .containsExactlyInAnyOrder("1 1 2", "1 2 1", "1 3 3", "-1 3 3");
+    }
+
+    @Test
+    void selfJoinPairsNoTwoVersionsOfARow() throws Exception {
+        executeAll(
+                connection,
+                "BEGIN; INSERT INTO outbox VALUES (1, 7); UPDATE outbox SET order_id = 8; DELETE FROM outbox; COMMIT");
+        List<String> changes = readChanges("SELECT a.order_id, b.order_id FROM outbox a JOIN outbox b USING (id)");
+
+        assertThat(changes).contains("1 7 7", "1 8 8");
+        expectFailure("K826", () -> assertThat(changes).doesNotContain("1 7 8", "1 8 7"));
     }
 
     /** The first event takes longer than a subscription without a slot spends on one window. */

@@ -52,7 +52,12 @@ class StrictConsumerTest {
 
     @AfterEach
     void dropObjects() throws SQLException {
-        executeAll(writer, "ROLLBACK", "DROP PUBLICATION IF EXISTS seats", "DROP TABLE IF EXISTS seats, seats_new");
+        executeAll(
+                writer,
+                "ROLLBACK",
+                "DROP PUBLICATION IF EXISTS seats",
+                "DROP PUBLICATION IF EXISTS audit",
+                "DROP TABLE IF EXISTS seats, seats_new");
         for (List<String> slot : listRows(writer, "SELECT slot_name FROM pg_replication_slots")) {
             executeAll(writer, "SELECT pg_drop_replication_slot('" + slot.getFirst() + "')");
         }
@@ -144,6 +149,32 @@ class StrictConsumerTest {
         try (FeedConsumer consumer = new FeedConsumer(getUrl(), "seats", "seats")) {
             consumer.readTransaction();
             assertThat(countChanges(consumer.readTransaction())).isEqualTo(Map.of('U', 2L));
+            consumer.finishStream();
+        }
+    }
+
+    @Test
+    void eachStreamSelectsItsOwnFormOfAStatementsCycle() throws SQLException {
+        createSeats("insert, update, delete, truncate");
+        executeAll(writer, "CREATE PUBLICATION audit FOR TABLE seats WITH (publish = 'insert, update')");
+        createSlot("audit");
+        String swap = "UPDATE seats SET code = 3 - code";
+        executeAll(writer, "INSERT INTO seats VALUES (1, 1), (2, 2)");
+        executeAll(writer, "BEGIN", swap, "UPDATE seats SET filler = 'a' WHERE id = 1", "COMMIT");
+        executeAll(
+                writer,
+                "BEGIN",
+                swap,
+                "ALTER TABLE seats ADD extra int",
+                "UPDATE seats SET extra = 1 WHERE id = 1",
+                "COMMIT");
+
+        Map<Character, Long> splitCounts = Map.of('D', 1L, 'U', 2L, 'I', 1L);
+        assertThat(applySeats(3)).containsExactly(Map.of('I', 2L), splitCounts, splitCounts);
+        try (FeedConsumer consumer = new FeedConsumer(getUrl(), "audit", "audit")) {
+            consumer.readTransaction();
+            assertThat(countChanges(consumer.readTransaction())).isEqualTo(Map.of('U', 3L));
+            assertThat(countChanges(consumer.readTransaction())).isEqualTo(Map.of('U', 3L));
             consumer.finishStream();
         }
     }

@@ -7,6 +7,7 @@ import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.commit.slot.UpdateOrder.Part;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
@@ -22,7 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -181,21 +181,29 @@ final class ChangePageReader {
             addChange(new KeyChange(timestamp, tableId, oldRow, null));
             addChange(new KeyChange(timestamp, tableId, null, newRow));
         } else if (changesColumns(request.uniqueColumns().get(tableId), oldRow, newRow)) {
-            addChange(new KeyChange(timestamp, FeedPhase.UNIQUE_UPDATE, tableId, 0, oldRow, newRow));
+            addChange(new KeyChange(timestamp, FeedPhase.UNIQUE_UPDATE, tableId, 0, oldRow, newRow, Part.WHOLE));
         } else {
             addChange(new KeyChange(timestamp, tableId, oldRow, newRow));
         }
     }
 
     private void addStatementChange(long timestamp, StatementChange change) {
-        BiConsumer<@Nullable Row, @Nullable Row> adder = (oldRow, newRow) -> addChange(
-                new KeyChange(timestamp, change.phase(), change.tableId(), change.versionIndex(), oldRow, newRow));
         if (changesColumns(request.addedKeys().get(change.tableId()), change.oldRow(), change.newRow())) {
-            adder.accept(change.oldRow(), null);
-            adder.accept(null, change.newRow());
+            if (change.part() != Part.INSERTION) {
+                addStatementRows(timestamp, change, change.oldRow(), null, Part.WHOLE);
+            }
+            if (change.part() != Part.DELETION) {
+                addStatementRows(timestamp, change, null, change.newRow(), Part.WHOLE);
+            }
         } else if (change.phase().isMarker() || !Objects.equals(change.oldRow(), change.newRow())) {
-            adder.accept(change.oldRow(), change.newRow());
+            addStatementRows(timestamp, change, change.oldRow(), change.newRow(), change.part());
         }
+    }
+
+    private void addStatementRows(
+            long timestamp, StatementChange change, @Nullable Row oldRow, @Nullable Row newRow, Part part) {
+        addChange(new KeyChange(
+                timestamp, change.phase(), change.tableId(), change.versionIndex(), oldRow, newRow, part));
     }
 
     private void addChange(KeyChange change) {

@@ -44,6 +44,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,9 +238,22 @@ class ChangeFeedModelTest {
     }
 
     private List<KeyChange> readChanges(List<Integer> tableIds, long afterTimestamp, long timestamp, int pageBytes) {
+        List<KeyChange> changes = readPages(tableIds, afterTimestamp, timestamp, pageBytes, LargeChanges.DEFER_ALL);
+        assertThat(readPages(tableIds, afterTimestamp, timestamp, pageBytes, null))
+                .as("the changes that a reader below cluster version 6 gets")
+                .isEqualTo(changes);
+        return changes;
+    }
+
+    private List<KeyChange> readPages(
+            List<Integer> tableIds,
+            long afterTimestamp,
+            long timestamp,
+            int pageBytes,
+            @Nullable LargeChanges pageMode) {
         List<KeyChange> changes = new ArrayList<>();
         List<WorkerProtocol.PartitionCursor> cursors = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
-        LargeChanges largeChanges = LargeChanges.DEFER_ALL;
+        LargeChanges largeChanges = pageMode;
         while (!cursors.isEmpty()) {
             var request = new WorkerProtocol.ReadChanges(
                     tableIds,
@@ -262,7 +276,10 @@ class ChangeFeedModelTest {
                 assertThat(changes.subList(startCount, changes.size()))
                         .allMatch(change -> change.getByteCount() <= pageBytes);
             }
-            largeChanges = page.deferred() == null ? LargeChanges.DEFER_ALL : LargeChanges.DEFER_ALL_BUT_FIRST;
+            if (largeChanges == null) {
+                assertThat(page.deferred()).isNull();
+            }
+            largeChanges = page.deferred() == null ? pageMode : LargeChanges.DEFER_ALL_BUT_FIRST;
             cursors = page.deferred() instanceof ChangePage.DeferredChange deferred
                     ? List.of(new WorkerProtocol.PartitionCursor(0, deferred.token()))
                     : response.unfinished();

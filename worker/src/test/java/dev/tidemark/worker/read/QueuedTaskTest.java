@@ -131,6 +131,8 @@ class QueuedTaskTest {
         assertThat(countKeys(index, buildTimestamp)).isEqualTo(ITEM_COUNT);
         Horizon horizon = new Horizon(log.getLastTimestamp(), 0, 0);
         assertThat(getTable().getRowHorizon(horizon)).isEqualTo(horizon);
+        waitUntil("the catch-up of the index", () -> index.getCoverage().contains(applyEntry()));
+        assertThat(countKeys(index, log.getLastTimestamp())).isEqualTo(10);
     }
 
     /** Capturing sorts the stage, however small it is. */
