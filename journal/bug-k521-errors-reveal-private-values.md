@@ -29,4 +29,4 @@ row that it excludes, as a plain view does in PostgreSQL; every reader of it may
 
 **Fix.** `Session.sendError` is the one exit of errors, and removes the detail unless the user may read the table that the key is from: the child for a missing parent, and otherwise the parent.
 
-**Test.** `PrivateValuesTest` sends 14 kinds of statement to 12 views, and violates four constraints with and without the grant. Ten of its 11 cases fail without the fix; the view with LIMIT never leaked.
+**Test.** `PrivateValuesTest` sends 16 kinds of statement to 12 views, and violates four constraints with and without the grant. Ten of its 11 cases fail without the fix; the view with LIMIT never leaked.

@@ -227,11 +227,16 @@ final class AccessControl {
                 : sessionCatalog.getEditResolver();
     }
 
-    /** Precedes ReadyForQuery, so that a revocation which has committed then holds on every gateway. */
-    void endPipeline(boolean isInBlock, boolean hasCommitted) {
-        if (hasRevocation && (hasCommitted || !isInBlock)) {
+    /** Precedes a Flush, which may deliver the acknowledgment of a revocation that has committed. */
+    void prepareFlush(boolean hasCommitted) {
+        if (hasRevocation && hasCommitted) {
             services.coordinator().awaitCatalogLeases();
         }
+    }
+
+    /** Precedes ReadyForQuery, so that a revocation which has committed then holds on every gateway. */
+    void endPipeline(boolean isInBlock, boolean hasCommitted) {
+        prepareFlush(hasCommitted || !isInBlock);
         hasRevocation &= isInBlock;
     }
 

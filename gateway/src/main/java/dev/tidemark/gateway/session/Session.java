@@ -237,6 +237,7 @@ final class Session implements AutoCloseable {
             case Signal.FLUSH -> {
                 machine.flushResults();
                 isFlushPending = machine.getRequestErrors().hasDeferredError();
+                access.prepareFlush(machine.hasCommittedInPipeline());
                 writer.getOutput().flush();
             }
             case Signal.TERMINATE -> throw new ConnectionClosedException();

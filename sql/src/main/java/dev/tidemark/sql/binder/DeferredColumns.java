@@ -325,6 +325,19 @@ final class DeferredColumns {
 
     /** Returns those of {@link #listSetFunctions} that {@code expressions} read, directly or through other deferred columns. */
     List<Relation.FlatMap> findSetFunctions(List<Expression> expressions) {
+        BitSet ids = collectReadIds(expressions);
+        return listSetFunctions().stream()
+                .filter(call -> ids.intersects(ColumnSets.collectIds(call.columns())))
+                .toList();
+    }
+
+    /** Returns whether {@code expression} is volatile or reads one of {@code rowIds}, directly or through deferred columns. */
+    boolean variesByRow(Expression expression, BitSet rowIds) {
+        return collectReadIds(List.of(expression)).intersects(rowIds)
+                || Expressions.containsNode(expression, node -> Entropy.match(node) != null);
+    }
+
+    private BitSet collectReadIds(List<Expression> expressions) {
         BitSet ids = ColumnSets.collectIds(expressions);
         for (int knownCount = 0; knownCount < ids.cardinality(); ) {
             knownCount = ids.cardinality();
@@ -334,9 +347,7 @@ final class DeferredColumns {
                 }
             });
         }
-        return listSetFunctions().stream()
-                .filter(call -> ids.intersects(ColumnSets.collectIds(call.columns())))
-                .toList();
+        return ids;
     }
 
     /** Returns {@code input} with the rows of the deferred {@code calls} side by side. */

@@ -34,6 +34,9 @@ final class Grouping {
     private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
     private final RepeatedKeys repeatedKeys;
 
+    /** The keys that a copy inside an expression stands for. As in PostgreSQL, an uncorrelated subquery counts as a constant. */
+    private final Set<Expression> varyingKeys = new HashSet<>();
+
     /** The column of each constant key of a grouping set, by that constant and the index of its output. */
     private final Map<Map.Entry<Expression, Integer>, Column> constantKeys = new LinkedHashMap<>();
 
@@ -86,11 +89,16 @@ final class Grouping {
 
     /** Returns the key that {@code argument} of GROUPING names. */
     private Expression resolveKey(Expression argument) {
+        return findOriginalKey(resolveConstantKey(argument));
+    }
+
+    /** Returns the column of the constant key that the sort or partition key {@code argument} repeats, or else {@code argument}. */
+    Expression resolveConstantKey(Expression argument) {
         return constantKeys.entrySet().stream()
                 .filter(entry -> entry.getKey().getKey().equals(argument))
                 .<Expression>map(Map.Entry::getValue)
                 .findFirst()
-                .orElseGet(() -> findOriginalKey(argument));
+                .orElse(argument);
     }
 
     private Expression findOriginalKey(Expression expression) {
@@ -104,6 +112,8 @@ final class Grouping {
                 ? sets.getFirst()
                 : sets.stream().flatMap(List::stream).distinct().toList();
         keys.forEach(repeatedKeys::intern);
+        BitSet rowIds = Relations.getOutputIds(rows);
+        keys.stream().filter(key -> deferred.variesByRow(key, rowIds)).forEach(varyingKeys::add);
         if (!groupingCalls.keySet().stream()
                 .flatMap(List::stream)
                 .map(this::resolveKey)
@@ -145,8 +155,8 @@ final class Grouping {
 
     /** Returns {@code expression} over the group keys and aggregates. */
     Expression rewrite(Expression expression) {
-        Column key = keysByExpression.get(
-                keysByExpression.containsKey(expression) ? expression : findOriginalKey(expression));
+        Expression original = findOriginalKey(expression);
+        Column key = keysByExpression.get(varyingKeys.contains(original) ? original : expression);
         if (key != null && !ColumnSets.readsNoColumn(expression)) {
             return key;
         }

@@ -153,7 +153,10 @@ final class Scope {
      * Such a part is not in the text, so it must not equal a key of a grouping set.
      */
     Expression markRewrittenOperand(Expression operand) {
-        return hasGroupingSets ? new Expression.Coalesce(List.of(operand), operand.type()) : operand;
+        return hasGroupingSets
+                ? new Expression.Coalesce(
+                        List.of(new Expression.Constant(null, operand.type()), operand), operand.type())
+                : operand;
     }
 
     /** Returns the grouping of the innermost query level that has one of the columns {@code ids}, or else of this one. It is null where aggregates are not allowed. */

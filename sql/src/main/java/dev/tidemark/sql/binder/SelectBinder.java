@@ -78,9 +78,10 @@ final class SelectBinder {
         // Grouping sets can replace a constant output, which ORDER BY may name.
         List<List<Expression>> sets = hasGroupingSets ? bindGroupBy(items) : null;
         SelectList list = items.withOutputs(outputs);
-        order = list.bindOrder(orderItems, binder, repeatedKeys::intern);
+        UnaryOperator<Expression> interner = key -> grouping.resolveConstantKey(repeatedKeys.intern(key));
+        order = list.bindOrder(orderItems, binder, interner);
         distinctKeys = select.distinctOn().stream()
-                .map(node -> list.bindKey(node, "DISTINCT ON", false, binder, repeatedKeys::intern))
+                .map(node -> list.bindKey(node, "DISTINCT ON", false, binder, interner))
                 .toList();
         if (select.groupBy() != null || select.having() != null || grouping.hasAggregates()) {
             applyGrouping(sets != null ? sets : bindGroupBy(list), having);
@@ -145,7 +146,7 @@ final class SelectBinder {
     private void applyGrouping(List<List<Expression>> sets, Expression having) {
         sets.forEach(keys -> windows.checkNotReadBy(keys, "GROUP BY"));
         grouping.setInput(relation, sets);
-        windows.mapOperands(grouping::rewrite);
+        windows.mapOperands(key -> grouping.rewrite(grouping.resolveConstantKey(key)), grouping::rewrite);
         outputs = Relations.mapAll(outputs, grouping::rewrite);
         order = AggregateCall.mapOrder(order, grouping::rewrite);
         distinctKeys = Relations.mapAll(distinctKeys, grouping::rewrite);

@@ -247,14 +247,14 @@ final class Windows {
         }
     }
 
-    void mapOperands(UnaryOperator<Expression> mapper) {
+    void mapOperands(UnaryOperator<Expression> keyMapper, UnaryOperator<Expression> argumentMapper) {
         calls.replaceAll(entry -> {
             Call call = entry.getKey();
             Window window = new Window(
-                    Relations.mapAll(call.window().partitionKeys(), mapper),
-                    AggregateCall.mapOrder(call.window().order(), mapper));
+                    Relations.mapAll(call.window().partitionKeys(), keyMapper),
+                    AggregateCall.mapOrder(call.window().order(), keyMapper));
             return Map.entry(
-                    new Call(window, AggregateCall.mapCall(call.function(), mapper), call.isAggregate()),
+                    new Call(window, AggregateCall.mapCall(call.function(), argumentMapper), call.isAggregate()),
                     entry.getValue());
         });
     }

@@ -28,11 +28,12 @@ public final class Barriers {
         return flatMap.function().equals(FUNCTION) && flatMap.arguments().equals(ARGUMENTS);
     }
 
-    /** Returns the test of whether an expression over the columns of the tree {@code relation} can fail, once their definitions are substituted. */
+    /** Returns the test of whether an expression over the columns of the tree {@code relation} can fail, once their definitions are substituted.
+     * A call without columns counts, because the rows decide whether it is evaluated. */
     public static Predicate<Expression> createFailureTest(Relation relation) {
         BitSet fallibleIds = new BitSet();
         Predicate<Expression> canFail =
-                expression -> LinearPlan.canFail(expression) || ColumnSets.readsAny(expression, fallibleIds);
+                expression -> LinearPlan.canFailForAnyRow(expression) || ColumnSets.readsAny(expression, fallibleIds);
         addFallibleIds(relation, canFail, fallibleIds);
         return canFail;
     }

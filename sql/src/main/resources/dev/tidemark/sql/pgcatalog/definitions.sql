@@ -14,7 +14,7 @@ CREATE FUNCTION pg_catalog.pg_get_userbyid(oid) RETURN (SELECT rolname FROM pg_c
 CREATE FUNCTION pg_catalog.pg_get_serial_sequence(text, text) RETURN
     (SELECT 'public.' || d.objid::regclass::text
     FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_attribute a ON a.attrelid = d.refobjid AND a.attnum = d.refobjsubid
-    WHERE d.refobjid = $1::regclass AND a.attname = $2);
+    WHERE d.refobjid = $1::regclass AND a.attname = $2 ORDER BY d.objid DESC LIMIT 1);
 CREATE FUNCTION pg_catalog.oidvectortypes(_oid) RETURN
     (SELECT coalesce(string_agg(format_type(t, NULL), ', ' ORDER BY n), '') FROM unnest($1) WITH ORDINALITY u (t, n));
 CREATE FUNCTION pg_catalog.nameconcatoid(name, oid) RETURN ($1 || '_' || $2::text)::name;

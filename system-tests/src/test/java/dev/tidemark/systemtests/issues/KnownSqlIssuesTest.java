@@ -2,6 +2,7 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.CommandResult;
@@ -18,6 +19,7 @@ class KnownSqlIssuesTest extends KnownIssueFixture {
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             K541 | 22023 | CREATE SEQUENCE tickets; SELECT nextval('tickets') FROM generate_series(1, 30) | ALTER SEQUENCE tickets MAXVALUE 15
             K541 | 00000 | CREATE SEQUENCE vouchers; SELECT nextval('vouchers') FROM generate_series(1, 30) | ALTER SEQUENCE vouchers MINVALUE 5 START 5
+            K814 | 42P07 | CREATE TABLE ramps (id serial) | CREATE TABLE ramps_id_seq (id int)
             K546 | 22P02 | SELECT 1 | SELECT a FROM jsonb_to_recordset('[{"a": 1, "b": "two"}]') AS r (a int, b int)
             K546 | 22023 | SELECT 1 | SELECT date_trunc('week', timestamptz '-infinity', 'No/Zone')
             K546 | 22007 | SELECT 1 | SELECT date 'March-3, 2020'
@@ -43,6 +45,15 @@ class KnownSqlIssuesTest extends KnownIssueFixture {
         String sqlState = executeForSqlState(client, statement);
 
         expectFailure(bug, () -> assertThat(sqlState).matches(expectedSqlStates));
+    }
+
+    @Test
+    void negatedPredicateDoesNotMatchTheKeyOfAnotherGroupingSet() throws Exception {
+        long valueCount = readLong(client, """
+                SELECT count(is_other) FROM (SELECT n, n NOT IN (4, 5) AS is_other FROM generate_series(3, 6) n
+                GROUP BY GROUPING SETS ((n), (n IN (4, 5)))) AS sets WHERE n IS NOT NULL""");
+
+        expectFailure("K812", () -> assertThat(valueCount).isEqualTo(4));
     }
 
     @Test

@@ -27,6 +27,8 @@ class PrivateValuesTest extends ThreeNodeFixture {
             "SELECT id FROM shown WHERE pin::int IN (SELECT number FROM numbers)",
             "SELECT id FROM shown WHERE NOT EXISTS (SELECT FROM numbers WHERE number < pin::int)",
             "SELECT (SELECT id FROM shown WHERE pin::int = number) FROM numbers",
+            "SELECT id FROM shown WHERE CASE WHEN pin > '8' THEN 1 / 0 ELSE 1 END = 1",
+            "SELECT id FROM shown WHERE pin = '7' OR current_user::text::int = 1",
             "SELECT id FROM shown ORDER BY pin::int LIMIT 1",
             "SELECT sum(pin::int) - 6 FROM shown",
             "UPDATE numbers SET number = 7 FROM shown WHERE pin::int = number RETURNING id");

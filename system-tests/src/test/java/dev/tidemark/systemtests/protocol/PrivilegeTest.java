@@ -74,6 +74,20 @@ class PrivilegeTest extends ProtocolFixture {
     }
 
     @Test
+    void revocationAppliesOnceAFlushHasDeliveredItsCommit() {
+        for (int round = 0; round < 5; round++) {
+            administer("GRANT SELECT ON t TO driver");
+            assertThat(driver.runQuery("BEGIN; SELECT v FROM t")).contains("D(0)");
+            administer("BEGIN; REVOKE SELECT ON t FROM driver");
+            assertThat(observer.addStatements("COMMIT").addMessage('H').readUntil('C'))
+                    .endsWith("C(COMMIT)");
+            assertThat(driver.runQuery("SELECT v FROM t")).endsWith("E(42501) Z(E)");
+            driver.runQuery("ROLLBACK");
+            observer.sync();
+        }
+    }
+
+    @Test
     void privilegesOfATransactionsOwnDdlApplyToItsLaterStatements() {
         administer("GRANT INSERT ON t TO fleet");
         assertThat(client.runQuery("BEGIN; REVOKE INSERT ON t FROM fleet; SET LOCAL ROLE fleet; " + formatInsert(1)))

@@ -31,3 +31,8 @@ SELECT sum(value) OVER (ORDER BY value ROWS 1 PRECEDING) FROM levels
 SELECT id, sum(weight) FILTER (WHERE dock > 0) OVER (ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 2 FOLLOWING), avg(weight) OVER (ORDER BY dock GROUPS 1 PRECEDING) FROM loads
 CREATE TABLE notes (author text DEFAULT current_user, login text DEFAULT session_user)
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'notes'::regclass
+SELECT 'all'::text AS scope, dock, rank() OVER (ORDER BY 'all'::text), count(*) OVER (PARTITION BY 'all'::text) FROM loads GROUP BY ROLLUP (1, 2) ORDER BY 'all'::text DESC, dock
+SELECT DISTINCT ON (current_user::text) current_user::text IS NULL, count(*) FROM loads GROUP BY ROLLUP (current_user::text)
+SELECT DISTINCT 7 AS version FROM loads GROUP BY ROLLUP (version) ORDER BY 7::int
+SELECT (SELECT max(id) FROM loads), dock, max(id) - (SELECT max(id) FROM loads), grouping((SELECT max(id) FROM loads)) FROM loads GROUP BY ROLLUP (1, 2)
+SELECT dock IS NOT NULL, coalesce(dock) FROM loads GROUP BY GROUPING SETS (dock, coalesce(dock))

@@ -46,3 +46,7 @@ CREATE TABLE international_refrigerated_shipment_customs_declarations (reference
 CREATE TABLE seals (code int CONSTRAINT seals_code_key CHECK (code > 0), a_column_whose_name_is_longer_than_that_of_its_own_table_by_far int UNIQUE)
 ALTER TABLE seals ADD UNIQUE (code)
 SELECT conname FROM pg_constraint WHERE contype <> 'n' AND conname ~ '^(inter|seals)'
+CREATE TABLE converted (id serial)
+ALTER TABLE converted ALTER id DROP DEFAULT
+ALTER TABLE converted ALTER id ADD GENERATED ALWAYS AS IDENTITY
+SELECT pg_get_serial_sequence('converted', 'id') LIKE 'public.converted_id_seq%'
