@@ -12,6 +12,6 @@ The check is at the commit because too many statements can give a block an outco
 From cluster version 6, the digest includes the current user if that is not the login. A query has no digest, so the outcome also lists a hash of each statement's user.
 Without that, another user's first query under the id would get TM001, and take the request for its own. That remains so for outcomes from before version 6, as a rolling upgrade under the history checker showed.
 
-**Cost.** One comparison for each commit, while the catalog is unchanged, and up to 6 bytes in the outcome of each request id. A request that committed under `SET ROLE` before the version was raised gets TM002 afterwards.
+**Cost.** One comparison for each commit, while the catalog is unchanged, and up to 6 bytes in the outcome of each request id.
 
 **Test.** `RequestOwnerTest`.

@@ -51,6 +51,7 @@ public final class ExecutablePlan {
     private final @Nullable RowShape rowShape;
     private final boolean callsSleep;
     private final boolean deterministic;
+    private final boolean variesBySubmission;
     private final boolean singleScanQuery;
     private final boolean readsFewRows;
     private final boolean pointAccess;
@@ -102,6 +103,9 @@ public final class ExecutablePlan {
                 ? RowShape.find(write, targetTable, writeStrategy)
                 : null;
         callsSleep = Plans.callsSleep(plan.source());
+        variesBySubmission = Plans.containsNode(
+                plan.source(),
+                node -> Plans.listOwnExpressions(node).stream().anyMatch(Intrinsics::variesBySubmission));
         deterministic = !callsSleep
                 && profile == null
                 && settingNames.isEmpty()
@@ -241,9 +245,7 @@ public final class ExecutablePlan {
 
     /** Returns whether two executions on one state may differ, because of the time, random values or the session's sequence values. */
     public boolean variesBySubmission() {
-        return Plans.containsNode(
-                plan.source(),
-                node -> Plans.listOwnExpressions(node).stream().anyMatch(Intrinsics::variesBySubmission));
+        return variesBySubmission;
     }
 
     /** Returns whether the statement is a query that only filters and projects one scan. */

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  *     one other than text. A list that is too short repeats. Absent if there are none, and in an outcome of a release up to 0.3.0.
  * @param submitterHashes a hash of the login and the current user of each statement, without duplicates. It tells whether a query, which has
  *     no digest, is that of another user. Empty for a DDL statement that commits by itself.
+ * @param transactionStartMicros the value of {@code now()}, for the later transactions of a pipeline, or 0 if no statement can have read it
  */
 public record OutcomeSignature(
         Bytes digests,
         @Nullable Interaction interaction,
         @Nullable Map<Long, List<Integer>> parameterOids,
-        @Since(ClusterVersion.V0_6) List<Integer> submitterHashes) {
+        @Since(ClusterVersion.V0_6) List<Integer> submitterHashes,
+        @Since(ClusterVersion.V0_6) long transactionStartMicros) {
     /** Bounds the ordered undone writes of an outcome, and all others together. A resubmission gets TM002 at one beyond this count. */
     public static final int MAX_UNDONE_WRITE_COUNT = 1_000;
 
@@ -72,7 +74,7 @@ public record OutcomeSignature(
         for (long digest : digests) {
             buffer.putLong(digest);
         }
-        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null, List.of());
+        return new OutcomeSignature(Bytes.wrap(buffer.array()), interaction, null, List.of(), 0);
     }
 
     /**
@@ -92,11 +94,17 @@ public record OutcomeSignature(
     }
 
     public OutcomeSignature withParameterOids(Map<Long, List<Integer>> oids) {
-        return oids.isEmpty() ? this : new OutcomeSignature(digests, interaction, oids, submitterHashes);
+        return oids.isEmpty()
+                ? this
+                : new OutcomeSignature(digests, interaction, oids, submitterHashes, transactionStartMicros);
     }
 
     public OutcomeSignature withSubmitterHashes(Set<Integer> hashes) {
-        return new OutcomeSignature(digests, interaction, parameterOids, List.copyOf(hashes));
+        return new OutcomeSignature(digests, interaction, parameterOids, List.copyOf(hashes), transactionStartMicros);
+    }
+
+    public OutcomeSignature withTransactionStart(long micros) {
+        return new OutcomeSignature(digests, interaction, parameterOids, submitterHashes, micros);
     }
 
     /** Returns whether {@code digest} is at {@code index}. */

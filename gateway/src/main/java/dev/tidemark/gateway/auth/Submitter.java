@@ -1,7 +1,9 @@
 package dev.tidemark.gateway.auth;
 
+import com.google.common.hash.Hashing;
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.sql.catalog.Catalog;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,13 @@ public record Submitter(Login login, @Nullable String roleName, boolean isRecord
         boolean isRecorded = catalog.hasReached(ClusterVersion.V0_6);
         return new Submitter(
                 login, isRecorded && !currentUserName.equals(login.userName()) ? currentUserName : null, isRecorded);
+    }
+
+    /** Returns the bits that the role changes in a digest. Removing them gives the digest of an outcome from before {@link ClusterVersion#V0_6}. */
+    public long computeRoleMask() {
+        return roleName == null
+                ? 0
+                : Hashing.sha256().hashString(roleName, StandardCharsets.UTF_8).asLong();
     }
 
     /** Returns 0 unless {@link #isRecorded}. Outcomes store the result, and Java specifies the hash codes that it consists of. */

@@ -16,6 +16,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.statement.TransactionStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +112,7 @@ public final class OutcomeReplay {
                 Iterators.peekingIterator(expectedEarlierWrites.iterator());
         for (Statement statement : statements) {
             if (expected.hasNext()
-                    && expected.peek().digest() == statement.digest().getAsLong()
+                    && expected.peek().digest() == resolveDigest(statement)
                     && expected.next().errorState() != null) {
                 return true;
             }
@@ -175,6 +176,24 @@ public final class OutcomeReplay {
         StatementOutput output = replayWrite(statement, planned);
         skipEarlierWrites();
         return output;
+    }
+
+    private long resolveDigest(Statement statement) {
+        return resolveDigest(statement.digest().getAsLong(), statement.digest().getRoleMask());
+    }
+
+    /** Returns {@code digest} without {@code roleMask} if the outcome lists no users and holds it in that form, as those before cluster version 6 do. */
+    public long resolveDigest(long digest, long roleMask) {
+        if (roleMask == 0
+                || !(outcome.signature() instanceof OutcomeSignature signature)
+                || !signature.submitterHashes().isEmpty()) {
+            return digest;
+        }
+        long loginDigest = digest ^ roleMask;
+        boolean isRecorded = IntStream.rangeClosed(0, outcome.outputs().size())
+                        .anyMatch(index -> signature.hasDigest(index, loginDigest))
+                || undoneWrites.stream().anyMatch(write -> write.digest() == loginDigest);
+        return isRecorded ? loginDigest : digest;
     }
 
     private int findNextWriteIndex() {
@@ -260,7 +279,7 @@ public final class OutcomeReplay {
 
     private @Nullable StatementOutput replayEarlierWrite(Statement statement, LiveStatement planned) {
         OutcomeSignature.UndoneWrite earlier = expectedEarlierWrites.peek();
-        if (earlier == null || earlier.digest() != statement.digest().getAsLong()) {
+        if (earlier == null || earlier.digest() != resolveDigest(statement)) {
             return null;
         }
         answeredEarlierWrites.add(expectedEarlierWrites.remove());
@@ -281,9 +300,8 @@ public final class OutcomeReplay {
     }
 
     private StatementOutput replayWrite(Statement statement, LiveStatement planned) {
-        OutcomeSignature.UndoneWrite undone = undoneIndex == undoneWrites.size()
-                ? null
-                : takeUndoneWrite(statement.digest().getAsLong());
+        OutcomeSignature.UndoneWrite undone =
+                undoneIndex == undoneWrites.size() ? null : takeUndoneWrite(resolveDigest(statement));
         if (undone != null) {
             return replayUndoneWrite(undone, planned);
         }
@@ -301,7 +319,7 @@ public final class OutcomeReplay {
         if (unorderedWrites.isEmpty() || !answeredIndexes.contains(-1)) {
             return false;
         }
-        long digest = statement.digest().getAsLong();
+        long digest = resolveDigest(statement);
         return unorderedWrites.stream().anyMatch(write -> write.digest() == digest);
     }
 
@@ -309,8 +327,9 @@ public final class OutcomeReplay {
         if (unorderedWrites.isEmpty()) {
             throw createMismatch();
         }
-        long digest = statement.digest().getAsLong();
-        long textDigest = statement.digest().hashText();
+        long digest = resolveDigest(statement);
+        long textDigest =
+                resolveDigest(statement.digest().hashText(), statement.digest().getRoleMask());
         int index = Iterables.indexOf(unorderedWrites, write -> write.digest() == digest);
         if (index < 0) {
             index = Iterables.indexOf(
@@ -336,7 +355,7 @@ public final class OutcomeReplay {
         OutcomeSignature signature = outcome.signature();
         return signature == null
                 ? hasSameColumns(planned, outcome.outputs().get(index))
-                : signature.hasDigest(index, statement.digest().getAsLong());
+                : signature.hasDigest(index, resolveDigest(statement));
     }
 
     /** An outcome of a release up to 0.3.0 has no names, so only a statement that spells them out is known to have the same. */
@@ -352,6 +371,10 @@ public final class OutcomeReplay {
     }
 
     private StatementOutput takeOutput(int index, Statement statement, LiveStatement planned) {
+        if (outcome.signature() instanceof OutcomeSignature signature
+                && statement.digest().getTransactionStart() instanceof TransactionStart start) {
+            start.adoptRecordedTime(signature.transactionStartMicros());
+        }
         StatementOutput output = outcome.outputs().get(index);
         if (output.rowCount() > 0 && hasOtherColumnNames(index, statement, planned)) {
             renamedOutputs.add(output);

@@ -80,7 +80,9 @@ public final class DdlCommitter {
         if (outcome == null) {
             return null;
         }
-        long rowCount = new OutcomeReplay(outcome, outcomes.getHorizon()).replayDefinition(createSignature(digest));
+        OutcomeReplay replay = new OutcomeReplay(outcome, outcomes.getHorizon());
+        long rowCount = replay.replayDefinition(createSignature(
+                replay.resolveDigest(digest, resources.getSubmitter().computeRoleMask())));
         // A concurrent submission has committed the earlier writes too.
         commitEarlierWrites();
         recordCommit(outcome.timestamp());

@@ -40,6 +40,7 @@ final class OpenTransaction extends AdmittedExecution {
     private boolean hasAttemptedWrite;
     private boolean hasLockingRead;
     private boolean isUnanswered;
+    private boolean mustRepeatCommit;
     private boolean isOfSession;
     private long planningErrorBytes;
     private long commitTimestamp;
@@ -77,8 +78,14 @@ final class OpenTransaction extends AdmittedExecution {
     boolean needsCommit(WriteOptions.Mode mode) {
         return bufferedCount > 0
                 || isUnanswered
+                || mustRepeatCommit
                 || (hasLockingRead && mode != WriteOptions.Mode.SPLIT_PIPELINE)
                 || (hasAttemptedWrite && mode == WriteOptions.Mode.ATOMIC);
+    }
+
+    /** Makes the commit compare a resubmission with its outcome even without a write, because its queries have read the past. */
+    void requireRepeatedCommit() {
+        mustRepeatCommit = true;
     }
 
     void markWriteAttempted() {
@@ -169,6 +176,10 @@ final class OpenTransaction extends AdmittedExecution {
     /** As {@link #lookUpResubmission}, but an id under which nothing has committed does not fail a statement that only reads. */
     @Nullable
     Resubmission lookUpForQuery(WriteOptions options, boolean needsSnapshot) {
+        if (resources.settings().getValues().readOnly()) {
+            // Such a transaction is not the one that has committed.
+            return findKnownResubmission();
+        }
         try {
             return resources.mayUseRequestIds().getAsBoolean() ? lookUpResubmission(options, needsSnapshot) : null;
         } catch (SqlException e) {

@@ -62,6 +62,7 @@ public final class RequestErrors {
     /** Notes that the definitions make the current statement, which is no write, fail with {@code error}. Its own request may have changed them. */
     public void recordDefinitionError(SqlError error) {
         definitionError = error;
+        resources.recordQuerySubmitter();
     }
 
     /** Returns TM001 instead of the {@link #definitionError} if the request id has committed. */

@@ -44,6 +44,13 @@ public record SessionResources(
         return Submitter.of(activity.getLogin(), settings.getValues().currentUserName(), coordinator.getCatalog());
     }
 
+    /** Notes the user of a query under the request id. A resubmission checks it, although the query may be part of no commit. */
+    public void recordQuerySubmitter() {
+        if (settings.peekRequestId() != null) {
+            settings.getRequestScope().addQuerySubmitterHash(getSubmitter().computeHash());
+        }
+    }
+
     /** Throws 42501 if the session has a request id that its user may not commit under. */
     void checkMayUseRequestId() {
         if (settings.peekRequestId() != null && !mayUseRequestIds.getAsBoolean()) {

@@ -360,6 +360,11 @@ public final class TransactionMachine {
         }
         commitReadDependentWrites();
         boolean implicit = !isInTransactionBlock();
+        if (!chain
+                && runner.isTransactionResubmitted()
+                && settings.getRequestScope().isIdOfOpenBlock()) {
+            runner.getTransaction().requireRepeatedCommit();
+        }
         try {
             commitTransaction(Ending.EXPLICIT_COMMIT);
         } catch (SqlException e) {

@@ -6,13 +6,16 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.gateway.auth.Submitter;
+import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.statement.Statement;
+import dev.tidemark.gateway.statement.TransactionStart;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.EnumValues;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,6 @@ final class StatementDigests {
     private static final byte NULL_TAG = 0;
     private static final byte TEXT_TAG = 1;
     private static final byte ENCODED_TAG = 2;
-    private static final byte ROLE_TAG = 3;
 
     private StatementDigests() {}
 
@@ -36,7 +38,11 @@ final class StatementDigests {
     }
 
     /** Returns the digests of the statement of {@code portal}, with the data {@code input} if it is a COPY. */
-    static Statement.Digest createDigest(Submitter submitter, Portal portal, @Nullable CopyInput input) {
+    static Statement.Digest createDigest(
+            SessionResources resources, TransactionStart start, Portal portal, @Nullable CopyInput input) {
+        Submitter submitter = resources.getSubmitter();
+        Set<Integer> querySubmitterHashes =
+                resources.settings().getRequestScope().getQuerySubmitterHashes();
         return new Statement.Digest() {
             @Override
             public long getAsLong() {
@@ -51,6 +57,21 @@ final class StatementDigests {
             @Override
             public int hashSubmitter() {
                 return submitter.computeHash();
+            }
+
+            @Override
+            public Set<Integer> getQuerySubmitterHashes() {
+                return querySubmitterHashes;
+            }
+
+            @Override
+            public long getRoleMask() {
+                return submitter.computeRoleMask();
+            }
+
+            @Override
+            public TransactionStart getTransactionStart() {
+                return start;
             }
 
             @Override
@@ -101,7 +122,7 @@ final class StatementDigests {
     }
 
     static long computeTextDigest(Submitter submitter, HashCode textHash) {
-        return hashBytes(writeUserAndText(submitter, textHash));
+        return hashBytes(writeUserAndText(submitter, textHash)) ^ submitter.computeRoleMask();
     }
 
     /** {@code dataHash} is that of the data of a COPY. */
@@ -120,7 +141,7 @@ final class StatementDigests {
         if (dataHash != null) {
             writer.writeBytes(dataHash.asBytes());
         }
-        return hashBytes(writer);
+        return hashBytes(writer) ^ submitter.computeRoleMask();
     }
 
     private static long hashNames(@Nullable List<ResultColumn> columns) {
@@ -137,10 +158,6 @@ final class StatementDigests {
         writer.writeString(submitter.login().userName());
         writer.writeSigned(submitter.login().userId());
         writer.writeBytes(textHash.asBytes());
-        if (submitter.roleName() != null) {
-            writer.writeByte(ROLE_TAG);
-            writer.writeString(submitter.roleName());
-        }
         return writer;
     }
 

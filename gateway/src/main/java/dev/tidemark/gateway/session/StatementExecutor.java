@@ -157,6 +157,9 @@ final class StatementExecutor {
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         settings.getRequestScope().beginStatement(classifyStatement(compiled));
         access.checkStatement(compiled, catalog -> preparer.updatePlan(portal, catalog), isReadOnly());
+        if (compiled.getKind() == StatementKind.QUERY) {
+            resources.recordQuerySubmitter();
+        }
         ResultWriter.checkEncodable(compiled);
         resources.metrics().recordStatement(compiled.getKind());
         long startMicros =
@@ -493,7 +496,7 @@ final class StatementExecutor {
     /** {@code sender} receives the row count. */
     private void executeDdl(
             Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
-        Statement.Digest digest = StatementDigests.createDigest(resources.getSubmitter(), portal, null);
+        Statement.Digest digest = StatementDigests.createDigest(resources, clock.getStart(), portal, null);
         BiConsumer<CompiledStatement, Catalog> check = access.createCheck(portal.getPlan());
         Consumer<Catalog> accessCheck = catalog -> check.accept(portal.getPlan(), catalog);
         DdlExecutor executor =
@@ -542,7 +545,7 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources.getSubmitter(), portal, input),
+                StatementDigests.createDigest(resources, clock.getStart(), portal, input),
                 portal.getPlan().onlyLooksUpRelations(),
                 null,
                 null,

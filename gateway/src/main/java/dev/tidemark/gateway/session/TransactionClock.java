@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.session;
 
 import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.gateway.statement.TransactionStart;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.function.Supplier;
 
@@ -18,7 +19,10 @@ final class TransactionClock {
     private boolean isInTransaction;
 
     /** It is 0 if the transaction started below {@link ClusterVersion#V0_6}, where each statement has its own {@code now()}. */
-    private long transactionStartMicros;
+    private TransactionStart start = new TransactionStart(0);
+
+    /** Whether {@link #start} is from the current message. */
+    private boolean hasStartedInMessage;
 
     TransactionClock(Supplier<Catalog> catalog) {
         this.catalog = catalog;
@@ -33,6 +37,7 @@ final class TransactionClock {
     void beginStatement(long startMicros) {
         if (!isInQuery || messageStartMicros == 0) {
             messageStartMicros = startMicros;
+            hasStartedInMessage = false;
         }
         if (!isInTransaction) {
             beginTransaction();
@@ -42,7 +47,14 @@ final class TransactionClock {
     /** Starts a transaction at the start of the current message. */
     void beginTransaction() {
         isInTransaction = true;
-        transactionStartMicros = catalog.get().hasReached(ClusterVersion.V0_6) ? messageStartMicros : 0;
+        if (!hasStartedInMessage) {
+            start = new TransactionStart(catalog.get().hasReached(ClusterVersion.V0_6) ? messageStartMicros : 0);
+            hasStartedInMessage = true;
+        }
+    }
+
+    TransactionStart getStart() {
+        return start;
     }
 
     void endTransaction() {
@@ -56,6 +68,6 @@ final class TransactionClock {
 
     /** Returns the age of the transaction for its statement that starts at {@code startMicros}. */
     long computeAgeMicros(long startMicros) {
-        return transactionStartMicros == 0 ? 0 : startMicros - transactionStartMicros;
+        return start.getMicros() == 0 ? 0 : startMicros - start.getMicros();
     }
 }

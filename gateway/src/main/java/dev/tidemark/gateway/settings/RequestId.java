@@ -7,11 +7,14 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.settings.RequestScope.StatementRole;
+import java.util.HashSet;
+import java.util.Set;
 
 /** One assignment of {@code tidemark.request_id}, whose {@link State} says what ends it. For the session's thread only. */
 final class RequestId {
     private final String text;
     private final boolean local;
+    private final Set<Integer> querySubmitterHashes = new HashSet<>(0);
     private State state;
     private int committedCount;
 
@@ -67,6 +70,14 @@ final class RequestId {
 
     boolean hasCommitted() {
         return committedCount > 0;
+    }
+
+    Set<Integer> getQuerySubmitterHashes() {
+        return querySubmitterHashes;
+    }
+
+    boolean endsWithBlock() {
+        return state == State.BLOCK;
     }
 
     boolean isPending() {

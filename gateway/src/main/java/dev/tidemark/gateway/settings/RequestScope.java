@@ -4,6 +4,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,22 @@ public final class RequestScope {
     /** Returns whether the id waits for a write outside a block, which may follow in a later pipeline. */
     public boolean isIdPending() {
         return id != null && id.isPending();
+    }
+
+    /** Returns whether an unchained COMMIT would end the id. */
+    public boolean isIdOfOpenBlock() {
+        return id != null && id.endsWithBlock();
+    }
+
+    public void addQuerySubmitterHash(int hash) {
+        if (id != null) {
+            id.getQuerySubmitterHashes().add(hash);
+        }
+    }
+
+    /** Returns the hashes of the users of the queries under the id, as a view that includes later ones. */
+    public Set<Integer> getQuerySubmitterHashes() {
+        return id == null ? Set.of() : id.getQuerySubmitterHashes();
     }
 
     boolean hasCommitted() {

@@ -52,6 +52,20 @@ public record Statement(
             return 0;
         }
 
+        /** Returns the {@link #hashSubmitter} of each query that has started under the request id so far. */
+        default Set<Integer> getQuerySubmitterHashes() {
+            return Set.of();
+        }
+
+        /** Returns the bits in which the current user makes the digests differ from those of the login alone. */
+        default long getRoleMask() {
+            return 0;
+        }
+
+        default @Nullable TransactionStart getTransactionStart() {
+            return null;
+        }
+
         default String getText() {
             return "";
         }
@@ -119,9 +133,11 @@ public record Statement(
     public LiveStatement createLive(Catalog catalog) {
         try {
             ExecutablePlan plan = planner.apply(catalog);
+            StatementContext current =
+                    digest.getTransactionStart() instanceof TransactionStart start ? start.applyTo(context) : context;
             return pastRows == null
-                    ? LiveStatement.create(plan, context, input)
-                    : LiveStatement.createWithInputOpener(plan, context, pastRows.apply(catalog));
+                    ? LiveStatement.create(plan, current, input)
+                    : LiveStatement.createWithInputOpener(plan, current, pastRows.apply(catalog));
         } catch (SqlException e) {
             return LiveStatement.createFailed(e.getError());
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.StatementOutput;
@@ -26,6 +27,7 @@ import dev.tidemark.gateway.statement.CommittedResults;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.statement.TransactionStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -195,6 +197,7 @@ final class RecordedOutcomes {
         LongArrayList nameHashes = new LongArrayList(boundary.endIndex() - startIndex);
         InferredParameterTypes types = new InferredParameterTypes();
         Set<Integer> submitterHashes = new TreeSet<>(steps.getQuerySubmitterHashes());
+        long transactionStartMicros = 0;
         boolean hasNames = false;
         for (int index = startIndex; index < boundary.endIndex(); index++) {
             if (isRecorded(index)) {
@@ -205,6 +208,12 @@ final class RecordedOutcomes {
                 hasNames |= nameHash != 0;
                 types.addStatement(statement);
                 submitterHashes.add(statement.digest().hashSubmitter());
+                submitterHashes.addAll(statement.digest().getQuerySubmitterHashes());
+                if (statement.digest().getTransactionStart() instanceof TransactionStart start
+                        && liveTransaction.getStatements().get(index).getPlan() instanceof ExecutablePlan plan
+                        && plan.variesBySubmission()) {
+                    transactionStartMicros = start.getMicros();
+                }
             }
         }
         if (hasNames) {
@@ -217,6 +226,7 @@ final class RecordedOutcomes {
         submitterHashes.remove(0);
         return OutcomeSignature.create(digests.toLongArray(), interaction)
                 .withSubmitterHashes(submitterHashes)
+                .withTransactionStart(transactionStartMicros)
                 .withParameterOids(types.getOidsByTextDigest());
     }
 

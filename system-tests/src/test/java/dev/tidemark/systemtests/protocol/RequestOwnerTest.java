@@ -54,6 +54,19 @@ class RequestOwnerTest extends ProtocolFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT generate_series(1, 2)", "SET ROLE south; SELECT count(*) FROM exports WHERE id < 0"})
+    void queryMayPrecedeTheRoleOfTheWrites(String query) {
+        String request =
+                "SET LOCAL tidemark.request_id = '%s'; %s; SET ROLE north; INSERT INTO exports (owner) SELECT 'a' FROM exports WHERE id < 0; RESET ROLE"
+                        .formatted(id, query);
+        try (WireClient session = connectAs("application")) {
+            assertThat(session.runQuery(request)).contains("C(INSERT 0 0)");
+            assertThat(session.runQuery(request)).doesNotContain("TM002");
+        }
+    }
+
     @Test
     void otherRoleOfOneLoginDoesNotGetTheResults() {
         String request = begin

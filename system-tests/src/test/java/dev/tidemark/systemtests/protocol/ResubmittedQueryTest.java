@@ -158,6 +158,27 @@ class ResubmittedQueryTest extends ProtocolFixture {
     }
 
     @Test
+    void blockThatOnlyReadsNeverCommitsWithThePast() {
+        commitBlock(List.of(INCREMENT));
+        assertThat(client.runQuery("BEGIN READ ONLY;" + setId + ";" + QUERY + "; COMMIT"))
+                .endsWith("D(1) C(SELECT 1) C(COMMIT) Z(I)");
+        assertThat(submitBlock(client, List.of(QUERY)).getLast()).isEqualTo("E(TM002) Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SELECT 1;"})
+    void resumedPipelineKeepsTheTimeOfItsCommittedPart(String separator) {
+        String insert = "INSERT INTO t SELECT %d, extract(epoch FROM now()) * 1000000 FROM t WHERE id = 0;";
+        client.runPipeline(setId, insert.formatted(1).replace(";", ""));
+        assertThat(observer.runPipeline(
+                        (setId + ";" + insert.formatted(1) + separator + insert.formatted(2) + "SELECT 2")
+                                .split(";", -1)))
+                .endsWith("D(2) C(SELECT 1) Z(I)");
+        assertThat(observer.queryRow("SELECT count(*), count(DISTINCT v) FROM t WHERE id > 0"))
+                .isEqualTo("2,1");
+    }
+
+    @Test
     void queryUnderFencedIdRuns() {
         observer.runQuery("SELECT * FROM tidemark.outcome('" + id + "')");
         assertThat(submitBlock(client, List.of(QUERY, INCREMENT)))
