@@ -19,8 +19,11 @@ but each partition would then scan its whole queue to fill the LIMIT, so that wa
 
 The history checker excuses one more kind of omitted row: one that was added by a commit which no client had received when the claim was sent.
 
-**What remains.** A claim that reads a second table, or follows its transaction's write of the queue, is validated whole; `KnownTransactionIssuesTest.claimWithASubqueryCommitsAfterAJobWithALowerIdHasArrived` is the expected failure. A transaction with over 16,384 locks reclaims none.
-An empty `FOR UPDATE` without `SKIP LOCKED` still gets 40001 if a matching row arrives.
+**What remains.** A claim that reads a second table, follows another statement or does not fill its LIMIT is validated whole; `KnownTransactionIssuesTest.claimWithASubqueryCommitsAfterAJobWithALowerIdHasArrived` is the expected failure. A transaction with over 16,384 locks reclaims none.
+An empty poll still gets 40001 if a job arrives.
+
+**Failed attempt.** The first version exempted every such query. A tester of the fix, a model, showed that a claim at an old snapshot then omitted a committed job (K855), and that two
+empty claims could both insert the missing row (K856). The exemption now needs a snapshot from during the query, and a full result.
 
 **Cost.** Locking clauses wait for 1.5 s after each change of leader, even with `NOWAIT` or a shorter `lock_timeout`. Other statements do not.
 

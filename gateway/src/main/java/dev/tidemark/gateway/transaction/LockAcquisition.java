@@ -65,6 +65,7 @@ final class LockAcquisition {
     private boolean isSnapshotCurrent;
     private long spareCount;
     private boolean mayReadSpareRows = true;
+    private int lockedRowCount;
 
     /** {@code isSnapshotCurrent} is whether the transaction takes its snapshot during this statement. */
     LockAcquisition(
@@ -114,6 +115,10 @@ final class LockAcquisition {
         if (plans.size() != 1 || plans.getFirst().lock().targets().size() != 1) {
             return false;
         }
+        // An older snapshot lacks committed rows, and a result below its LIMIT also says that no other row exists.
+        if (!isSnapshotCurrent || lockedRowCount < plans.getFirst().lock().evaluateRowCount(context)) {
+            return false;
+        }
         LockPlan.Target target = plans.getFirst().lock().targets().getFirst();
         List<Plan> reads = new ArrayList<>();
         Plans.visitNodes(statement.planner().apply(catalog).getPlan().source(), node -> {
@@ -147,6 +152,7 @@ final class LockAcquisition {
                 return false;
             }
             lockedRows.add(rows);
+            lockedRowCount = rows.candidates().size();
         }
         for (LockCandidates rows : lockedRows) {
             // FOR KEY SHARE permits the updates that FOR NO KEY UPDATE announces.

@@ -203,7 +203,8 @@ class LockingClauseTest extends ProtocolFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0)      | false
-            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 7)      | false
+            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 7)      | true
+            TABLE claims; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | true
             SELECT id FROM t ORDER BY v LIMIT 1 FOR SHARE SKIP LOCKED   | UPDATE t SET v = -1 WHERE id = 2  | false
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | UPDATE t SET v = 1 WHERE id = 0   | true
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | DELETE FROM t WHERE id = 0        | true
