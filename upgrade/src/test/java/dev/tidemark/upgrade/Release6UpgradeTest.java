@@ -10,6 +10,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.statement.PlannerFixture;
@@ -70,6 +71,23 @@ class Release6UpgradeTest {
 
         assertThat(findView(upgraded, "own").plan().toString()).contains("tidemark.current_user");
         assertThat(findView(upgrade(stored), "own")).isEqualTo(view);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"statement_timestamp(), true", "clock_timestamp(), true", "uuidv7(), true", "now(), false"})
+    void viewOfRelease5KeepsTheStatementTime(String call, boolean readsStatementTime) {
+        Catalog stored = createCatalog(
+                "CREATE VIEW timed AS SELECT id, " + call + " AS value FROM notes; CREATE VIEW reader AS TABLE timed",
+                true);
+
+        Catalog upgraded = upgrade(stored);
+
+        for (String name : List.of("timed", "reader")) {
+            assertThat(findView(upgraded, name).plan().toString().contains(Intrinsics.STATEMENT_START.toString()))
+                    .as(name)
+                    .isEqualTo(readsStatementTime);
+        }
+        assertThat(upgrade(upgraded)).isEqualTo(upgraded);
     }
 
     @ParameterizedTest

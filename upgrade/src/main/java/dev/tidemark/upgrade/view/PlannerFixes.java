@@ -54,11 +54,13 @@ final class PlannerFixes {
                                 || (view.namedColumns() == null && fixes.mayNeedFixOfRelease3())));
     }
 
-    /** Covers release 0.6.0: grouping sets, repeated volatile keys, window frames, and the {@code current_user} of release 0.4.0. */
+    /** Covers release 0.6.0: grouping sets, repeated volatile keys, window frames, the statement's time, and the {@code current_user} of release 0.4.0. */
     private boolean mayNeedFixOfRelease6() {
         return hasName("rollup|cube|grouping")
                 || (hasName("over|within|order|group") && hasExpression(node -> Entropy.match(node) != null))
                 || (hasName("over") && (hasName("ntile") || hasType(TypeKind.FLOAT8)))
+                // Release 0.5.0 stored these calls with now(). A view without a creation would get that plan again.
+                || (view.creation() != null && hasName("statement_timestamp|clock_timestamp|uuidv7"))
                 || (view.creation() == null
                         && hasName("current_user|current_role|user")
                         && hasExpression(UserNames.SESSION::equals));
