@@ -16,6 +16,6 @@ has that of its first statement. The commits of split mode do not advance it. `S
 
 The sequencer evaluates statements too, so both changes wait for cluster version 6. A transaction that started before the raise keeps the earlier behavior.
 
-**Cost.** A few bytes for each later statement in a commit request. Earlier releases stored `clock_timestamp()` and `statement_timestamp()` as `now()`, so such a default must be set again, and such a view created again.
+**Cost.** A few bytes for each later statement in a commit request. Earlier releases stored `clock_timestamp()` and `statement_timestamp()` as `now()`, so such a default must be set again, and such a view of 0.4.0 or earlier created again.
 
 **Test.** `TransactionTimeTest`.
