@@ -85,7 +85,7 @@ class ArchiveSimulationTest {
         Simulation(int seed) {
             random = new Random(seed);
             truncates = seed % 2 == 0;
-            log = new ModelLog(random);
+            log = new ModelLog(random, 1);
         }
 
         /** Runs one archiver until the store has {@code objectCount} objects. */

@@ -42,7 +42,7 @@ final class MaintenanceSimulation {
 
     MaintenanceSimulation(int seed) {
         random = new Random(seed);
-        log = new ModelLog(random);
+        log = new ModelLog(random, ModelLog.STEP_MILLIS * 1000);
         log.appendEntry();
         replaceArchiver();
     }

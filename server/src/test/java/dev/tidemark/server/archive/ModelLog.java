@@ -34,9 +34,12 @@ final class ModelLog implements LogFeed {
     int divergenceCount;
 
     private final Random random;
+    private final long minTimestampStep;
     private long maxTimestamp;
 
-    ModelLog(Random random) {
+    /** Timestamps advance by {@code minTimestampStep} to 4 more, so a step of 1 gives adjacent ones. */
+    ModelLog(Random random, long minTimestampStep) {
+        this.minTimestampStep = minTimestampStep;
         this.random = random;
     }
 
@@ -51,7 +54,7 @@ final class ModelLog implements LogFeed {
 
     void appendEntry() {
         servedMillis += STEP_MILLIS;
-        maxTimestamp += TimeUnit.MILLISECONDS.toMicros(STEP_MILLIS) + random.nextInt(5);
+        maxTimestamp += minTimestampStep + random.nextInt(5);
         LogEntry entry = new LogEntry(lastTimestamp, maxTimestamp, Bytes.wrap(new byte[] {1}), List.of());
         entries.put(lastTimestamp, entry);
         allEntries.put(maxTimestamp, entry);
