@@ -24,3 +24,4 @@ Refusing each write whose columns differ would break a block that first uses a t
 **Cost.** A true constraint error beside DDL on the same table takes one retry. So does a write that reaches a new table after any table was dropped, because the catalog does not record which table replaces which.
 
 **Tests.** `LaterDefinitionTest`. `CommitPipelineTest` expected 23514 from a constraint added after the snapshot; it now expects 40001, and 23514 from the retry.
+`OpenCursorTest` expected the value of a later column beside an open cursor, which keeps the snapshot; it now expects 40001.

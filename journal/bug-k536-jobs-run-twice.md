@@ -29,3 +29,5 @@ empty claims could both insert the missing row (K856). The exemption now needs a
 
 **Tests.** `LockSimulationTest.locksOutlastAChangeOfLeader`, with the planted bug `row-lock-granted-during-recovery`; `LockingClauseTest.lockOutlastsAnOrderlyStopOfTheLeader` and
 `commitValidatesOnlyTheRowsThatAClaimHasReturned`, which replaces a test that expected the 40001; and `HistoryCheckerTest.claimMayOmitOnlyARowThatArrivedAfterItWasSent`.
+
+**K581 stays open for claims.** An empty claim is validated, because two of them could otherwise both insert (K856). A block that writes nothing needs no such validation. `KnownTransactionIssuesTest` has the expected failure.

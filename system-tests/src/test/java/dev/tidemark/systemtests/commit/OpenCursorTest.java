@@ -85,12 +85,22 @@ class OpenCursorTest extends ThreeNodeFixture {
                     "BEGIN READ ONLY",
                     "DECLARE report CURSOR FOR SELECT s.id, t.reference_id FROM shipments s JOIN trucks t ON t.id = s.reference_id");
             executeAll(other, "ALTER TABLE trucks ADD capacity int DEFAULT 5");
-            assertThat(readLong(session, "SELECT capacity FROM trucks WHERE id = 1"))
-                    .isEqualTo(5);
+            assertThat(readLong(session, "SELECT reference_id FROM trucks WHERE id = 1"))
+                    .isEqualTo(1);
 
             assertThat(listRows(session, "FETCH ALL FROM report"))
                     .hasSize(ROW_COUNT)
                     .allMatch(row -> row.get(0).equals(row.get(1)));
+
+            // The open cursor keeps the snapshot before the new column.
+            executeAll(session, "COMMIT", "BEGIN READ ONLY", "DECLARE report CURSOR FOR TABLE trucks");
+            assertThat(readLong(session, "SELECT capacity FROM trucks WHERE id = 1"))
+                    .isEqualTo(5);
+            executeAll(other, "ALTER TABLE trucks ADD axle_count int DEFAULT 2");
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> readLong(session, "SELECT axle_count FROM trucks WHERE id = 1"))
+                    .extracting(SQLException::getSQLState)
+                    .isEqualTo("40001");
         }
     }
 

@@ -41,6 +41,27 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    void emptyClaimCommitsAfterAJobHasArrived() throws Exception {
+        executeAll(client, "CREATE TABLE pickups (id int PRIMARY KEY)", "BEGIN");
+        executeAll(client, "SELECT id FROM pickups ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        executeAll(otherClient, "INSERT INTO pickups VALUES (8)");
+
+        expectFailure("K581", () -> assertSuccess(client, "COMMIT"));
+    }
+
+    @Test
+    void relationLookUpAgreesWithTheCatalogTables() throws Exception {
+        executeAll(client, "CREATE TABLE yards AS SELECT 1 AS id", "BEGIN READ ONLY", "TABLE yards");
+        executeAll(otherClient, "CREATE TABLE gates (id int)");
+
+        long agreementCount = readLong(client, """
+                SELECT count(*) FROM yards
+                WHERE (to_regclass('gates') IS NULL) = NOT EXISTS (SELECT FROM pg_class WHERE relname = 'gates')""");
+
+        expectFailure("K857", () -> assertThat(agreementCount).isEqualTo(1));
+    }
+
+    @Test
     void updateOutlastsTheIndexThatItScans() throws Exception {
         executeAll(
                 client,
