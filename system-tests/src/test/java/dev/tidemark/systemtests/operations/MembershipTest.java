@@ -134,6 +134,9 @@ class MembershipTest {
                     "the controller refuses one gateway", () -> countNodes(cluster, "id 2 belongs to") == 1);
 
             boolean isLastRefused = cluster.describeNodes().getLast().detail().contains("id 2 belongs to");
+            TestCluster.waitUntil(
+                    "the other gateway serves",
+                    () -> cluster.describeNodes().get(isLastRefused ? 1 : 3).state() == State.SERVING);
             cluster.connect(isLastRefused ? 2 : 4).close();
             assertThatThrownBy(() -> cluster.connect(isLastRefused ? 4 : 2).close())
                     .hasFieldOrPropertyWithValue("SQLState", "57P03");
