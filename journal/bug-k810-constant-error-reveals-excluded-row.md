@@ -6,6 +6,8 @@
 
 **Fix.** Every call counts. Exempting the constant operand of a comparison would keep more index reads, but an earlier conjunct still decides whether it is evaluated.
 
+**Missed at first.** A read of a materialized view passes conditions on its keys into the definition, which it evaluates while the view is behind. `ViewFragment.selectKeyConjuncts` used the same test, and the probes failed in one run under load. It now counts such calls too.
+
 **Cost.** On a protected view, a condition such as `created_at > now() - interval '1 hour'` uses no index. One with a plain parameter or literal still does.
 
 **Test.** Two probes of `PrivateValuesTest`, which fail without the fix.

@@ -1,8 +1,10 @@
 package dev.tidemark.commit.protocol;
 
 import dev.tidemark.commit.format.AdvisoryLock;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.List;
@@ -39,6 +41,7 @@ public sealed interface LockRequest extends SequencerRequest {
      *     was locked during the statement, and may be skipped
      * @param waitMicros how long the request may wait for a lock
      * @param sessionOwnerId see {@link AdvisoryLockHolder#computeOwnerId}; {@code ownerId} for a transaction without a session
+     * @param skipsRecovery whether a new leader serves it before the holders have reclaimed their locks
      */
     @Tag(0x6C0C0001)
     record Acquire(
@@ -51,7 +54,8 @@ public sealed interface LockRequest extends SequencerRequest {
             long readTimestamp,
             boolean isSnapshotCurrent,
             long waitMicros,
-            long sessionOwnerId)
+            long sessionOwnerId,
+            @Since(ClusterVersion.V0_6) boolean skipsRecovery)
             implements LockRequest {}
 
     /** How the rows of one table are locked. */

@@ -70,8 +70,9 @@ final class LockManager {
         long nowMicros = clock.getMonotonicMicros();
         long timestamp = entryWriter.takeTimestamp();
         switch (request) {
-            case LockRequest.Acquire _
-            when recovery != null -> entryWriter.sendAfterCommit(recipient, new SequencerResponse.Indeterminate());
+            case LockRequest.Acquire acquire
+            when recovery != null && !acquire.skipsRecovery() ->
+                entryWriter.sendAfterCommit(recipient, new SequencerResponse.Indeterminate());
             case LockRequest.Reclaim(List<LockRequest.Claim> claims) -> {
                 claims.forEach(claim -> restoreLocks(claim, timestamp, nowMicros));
                 entryWriter.sendAfterCommit(recipient, new SequencerResponse.Done(timestamp, 0));

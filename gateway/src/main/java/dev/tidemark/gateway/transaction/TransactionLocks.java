@@ -5,6 +5,7 @@ import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class TransactionLocks {
     /** Below the timeout of a call. A longer wait repeats its request. */
     private static final long MAX_WAIT_MICROS = 1_000_000;
+
+    /** Each new leader delays its grants, so without this limit frequent changes of leader would starve a request. */
+    private static final long MAX_RECOVERY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** After that, the lease times out by itself. */
     private static final long RELEASE_TIMEOUT_MILLIS = 1_000;
@@ -82,9 +86,12 @@ final class TransactionLocks {
                 .filter(lock -> !confirmedLocks.contains(lock) && tentativeLocks.add(lock))
                 .toList();
         long startNanos = cluster.platform().getNanos();
+        long lastAnswerNanos = startNanos;
         RetryPolicy retries = null;
         for (boolean isFirstCall = true; ; isFirstCall = false) {
-            switch (sendAcquisition(batch, releasedLocks, computeWaitMicros(batch, startNanos))) {
+            boolean skipsRecovery = cluster.platform().getNanos() - lastAnswerNanos > MAX_RECOVERY_WAIT_NANOS
+                    && state.getCatalog().hasReached(ClusterVersion.V0_6);
+            switch (sendAcquisition(batch, releasedLocks, computeWaitMicros(batch, startNanos), skipsRecovery)) {
                 case SequencerResponse.LocksGranted granted -> {
                     releasedLocks.forEach(tentativeLocks::remove);
                     // An earlier call may have locked other candidates than this one.
@@ -102,6 +109,7 @@ final class TransactionLocks {
                         throw createUnavailableError(unavailable);
                     }
                     retries = null;
+                    lastAnswerNanos = cluster.platform().getNanos();
                 }
                 case SequencerResponse.Refused(SqlError error) -> throw error.toException();
                 default -> {
@@ -212,7 +220,8 @@ final class TransactionLocks {
     }
 
     /** A request that may wait holds no permit, because the holder of the lock needs one to end its transaction. */
-    private SequencerResponse sendAcquisition(Batch batch, List<RowLock> releasedLocks, long waitMicros) {
+    private SequencerResponse sendAcquisition(
+            Batch batch, List<RowLock> releasedLocks, long waitMicros, boolean skipsRecovery) {
         LockRequest.Acquire request = new LockRequest.Acquire(
                 ownerId,
                 ++requestCount,
@@ -223,7 +232,8 @@ final class TransactionLocks {
                 batch.readTimestamp(),
                 batch.isSnapshotCurrent(),
                 waitMicros,
-                getSessionOwnerId());
+                getSessionOwnerId(),
+                skipsRecovery);
         SequencerResponse[] response = {new SequencerResponse.Indeterminate()};
         Runnable call = () -> {
             try {

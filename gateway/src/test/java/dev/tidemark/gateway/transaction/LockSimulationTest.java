@@ -221,7 +221,8 @@ class LockSimulationTest {
         /** Only a lost message or a stopped gateway can leave a lease to its timeout. */
         private void checkAllRowsAreUnlocked(TreeMap<Long, Long> versions) {
             if (hasFaults || events.contains(Event.STOPPED_GATEWAY)) {
-                platform.sleep(LEASE_NANOS + MAX_THINK_NANOS, new Cancellation());
+                platform.sleep(
+                        SimulatedCluster.MAX_REQUEST_DELAY_NANOS + LEASE_NANOS + MAX_THINK_NANOS, new Cancellation());
             }
             SimulatedClient client = connect();
             try (Transaction transaction = client.beginTransaction()) {

@@ -60,6 +60,10 @@ import java.util.function.Predicate;
 final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock {
     private static final int PARTITION_COUNT = 3;
     private static final long NETWORK_DELAY_NANOS = 300_000;
+
+    /** A request whose call has timed out can arrive this late, and start or renew a lease. */
+    static final long MAX_REQUEST_DELAY_NANOS = 30 * 30 * NETWORK_DELAY_NANOS;
+
     private static final long REPLICATION_DELAY_NANOS = 1_500_000;
     private static final int WRITE_RING_CAPACITY = 16;
     private static final long RUN_DELAY_NANOS = 1_500_000;

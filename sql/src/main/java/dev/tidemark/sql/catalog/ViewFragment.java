@@ -66,8 +66,12 @@ public record ViewFragment(
             if (Expressions.collectColumns(conjunct).length() <= getGroupWidth() && !canFailForSomeRows(conjunct)) {
                 selected.add(conjunct);
             } else if (conjunct instanceof Expression.Or or) {
-                List<List<Expression>> disjuncts =
-                        or.operands().stream().map(this::selectKeyConjuncts).toList();
+                // An earlier operand decides whether a later one is evaluated, so even a constant must not fail.
+                List<List<Expression>> disjuncts = or.operands().stream()
+                        .map(operand -> selectKeyConjuncts(operand).stream()
+                                .filter(part -> !LinearPlan.canFailForAnyRow(part))
+                                .toList())
+                        .toList();
                 if (disjuncts.stream().noneMatch(List::isEmpty)) {
                     selected.add(new Expression.Or(disjuncts.stream()
                             .map(Expressions::combineConjuncts)
@@ -83,8 +87,8 @@ public record ViewFragment(
         return conjunct instanceof Expression.Comparison || conjunct instanceof Expression.AnyComparison
                 ? Expressions.getChildren(conjunct).stream()
                         .anyMatch(operand ->
-                                !Expressions.collectColumns(operand).isEmpty() && LinearPlan.canFail(operand))
-                : LinearPlan.canFail(conjunct);
+                                !Expressions.collectColumns(operand).isEmpty() && LinearPlan.canFailForAnyRow(operand))
+                : !Expressions.collectColumns(conjunct).isEmpty() && LinearPlan.canFailForAnyRow(conjunct);
     }
 
     public ViewFragment withCopies(List<TableDefinition.Index> copies) {

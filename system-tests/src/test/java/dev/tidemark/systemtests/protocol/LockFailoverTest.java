@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.gateway.WireClient;
 import org.junit.jupiter.api.Test;
 
-/** Row locks end with their gateway, and are lost with their log leader. The next leader knows the locks that have committed. */
+/** Row locks end with their gateway, and are lost if it cannot reclaim them from a new log leader. The next leader knows the locks that have committed. */
 class LockFailoverTest extends ProtocolFixture {
     @Test
     void onlyTheOverlappingLockerAbortsAfterALeaderChange() throws Exception {
         client.runQuery(formatInsert(1) + ";" + formatInsert(2));
         int leaderId = cluster.getLeaderId();
         int gatewayId = leaderId % NODE_COUNT + 1;
-        try (WireClient second = connect(gatewayId);
+        try (WireClient second = connect(gatewayId % NODE_COUNT + 1);
                 WireClient overlapsCommitted = connect(gatewayId);
                 WireClient overlapsOpen = connect(gatewayId);
                 WireClient unrelated = connect(gatewayId)) {
@@ -20,9 +20,14 @@ class LockFailoverTest extends ProtocolFixture {
             assertThat(overlapsOpen.runQuery(formatLock(1))).endsWith("Z(T)");
             assertThat(unrelated.runQuery(formatLock(2) + formatInsert(3))).endsWith("Z(T)");
 
-            restartNode(leaderId);
-            assertThat(second.runQuery(formatLock(0) + "COMMIT;" + formatLock(1)))
-                    .endsWith("Z(T)");
+            cluster.pauseNode(gatewayId);
+            try {
+                restartNode(leaderId);
+                assertThat(second.runQuery(formatLock(0) + "COMMIT;" + formatLock(1)))
+                        .endsWith("Z(T)");
+            } finally {
+                cluster.resumeNode(gatewayId);
+            }
 
             assertThat(unrelated.runQuery("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
             assertThat(overlapsCommitted.runQuery("COMMIT")).isEqualTo("E(40001) Z(I)");
