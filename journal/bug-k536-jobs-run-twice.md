@@ -32,4 +32,4 @@ empty claims could both insert the missing row (K856). The exemption now needs a
 
 **K581 stays open for claims.** An empty claim is validated, because two of them could otherwise both insert (K856). A block that writes nothing needs no such validation. `KnownTransactionIssuesTest` has the expected failure.
 
-**Other changed tests.** `LockFailoverTest` expected a surviving gateway to lose its locks with the leader; it now pauses that gateway, and keeps its assertions. `LockSimulationTest` waited for one lease before it required free rows, and failed for one seed; it now first waits for the longest delay of a request, which can start a lease.
+**Other changed tests.** `LockFailoverTest` expected a surviving gateway to lose its locks with the leader; it now pauses that gateway after the change, and keeps its assertions. `LockSimulationTest` waited for one lease before it required free rows, and failed for one seed; it now first waits for the longest delay of a request, which can start a lease.

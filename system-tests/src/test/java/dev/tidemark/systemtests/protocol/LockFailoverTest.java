@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.gateway.WireClient;
 import org.junit.jupiter.api.Test;
 
-/** Row locks end with their gateway, and are lost if it cannot reclaim them from a new log leader. The next leader knows the locks that have committed. */
+/** Row locks end with their gateway, and are lost while it is paused. The next leader knows the locks that have committed. */
 class LockFailoverTest extends ProtocolFixture {
     @Test
     void onlyTheOverlappingLockerAbortsAfterALeaderChange() throws Exception {
@@ -20,9 +20,9 @@ class LockFailoverTest extends ProtocolFixture {
             assertThat(overlapsOpen.runQuery(formatLock(1))).endsWith("Z(T)");
             assertThat(unrelated.runQuery(formatLock(2) + formatInsert(3))).endsWith("Z(T)");
 
+            restartNode(leaderId);
             cluster.pauseNode(gatewayId);
             try {
-                restartNode(leaderId);
                 assertThat(second.runQuery(formatLock(0) + "COMMIT;" + formatLock(1)))
                         .endsWith("Z(T)");
             } finally {
