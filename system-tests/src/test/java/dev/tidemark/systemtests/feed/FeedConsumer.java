@@ -45,7 +45,11 @@ final class FeedConsumer implements AutoCloseable {
                     .withSlotOption("binary", isBinary)
                     .start();
         } catch (SQLException e) {
-            connection.close();
+            try {
+                connection.close();
+            } catch (SQLException closeFailure) {
+                e.addSuppressed(closeFailure);
+            }
             throw e;
         }
     }
