@@ -40,7 +40,10 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService apply;
     private final ExecutorService smallSorts;
     private final ResizablePool largeSorts;
-    final ExecutorService checkpoints;
+    /** Writes memtables to the page cache. It never syncs, so the apply thread does not wait behind the write-back of a large run. */
+    final ExecutorService flushes;
+
+    private final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
     private final ExecutorService builds;
@@ -58,6 +61,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final AtomicLong unsortedBytes = new AtomicLong();
     private final AtomicLong queuedChunkBytes = new AtomicLong();
     private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
+    private final AtomicInteger overdueCheckpointCount = new AtomicInteger();
     private volatile boolean hasForegroundLoad;
     private volatile long expeditedFlushEndNanos = System.nanoTime();
     private volatile long maxSmallRangeBytes = 512 << 10;
@@ -72,6 +76,7 @@ public final class BackgroundPools implements AutoCloseable {
                 Thread.ofPlatform().name("worker-apply-", 0).daemon().factory());
         this.smallSorts = createBulkPool("worker-small-sort-", Math.max(2, threadCount));
         this.largeSorts = new ResizablePool("worker-stage-", Math.max(2, threadCount), LIMITED_SORT_THREAD_DIVISOR);
+        this.flushes = createBulkPool("worker-flush-", 2);
         this.checkpoints = createBulkPool("worker-checkpoint-", 2);
         this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
@@ -102,6 +107,11 @@ public final class BackgroundPools implements AutoCloseable {
     /** Returns the threads that write the tombstones of range deletions into indexes. */
     public Executor getDeletionPool() {
         return deletions;
+    }
+
+    /** Returns the threads that sync runs and replace manifests. */
+    public Executor getCheckpointPool() {
+        return checkpoints;
     }
 
     /** Returns the threads that build new indexes and aggregates. */
@@ -141,13 +151,24 @@ public final class BackgroundPools implements AutoCloseable {
     @Override
     public void close() {
         largeSorts.close();
-        List.of(apply, smallSorts, checkpoints, smallMerges, largeMerges, builds, catchUps, deletions, checks)
+        List.of(apply, smallSorts, flushes, checkpoints, smallMerges, largeMerges, builds, catchUps, deletions, checks)
                 .forEach(ExecutorService::close);
     }
 
     /** Returns whether checkpoints should write slowly, which keeps the syncs of a log on the same disk fast. */
     boolean mayPaceCheckpoints() {
         return hasForegroundLoad && checkpointWaiterCount.get() == 0;
+    }
+
+    /** Like {@link #mayPaceCheckpoints}, and also false while a checkpoint is overdue. */
+    boolean mayPaceWriteBack() {
+        return mayPaceCheckpoints() && overdueCheckpointCount.get() == 0;
+    }
+
+    /** Stops the pacing of all write-backs until {@code checkpoint} completes, because any of them may be ahead in the queue. */
+    void markCheckpointOverdue(CompletableFuture<?> checkpoint) {
+        overdueCheckpointCount.incrementAndGet();
+        checkpoint.whenComplete((_, _) -> overdueCheckpointCount.decrementAndGet());
     }
 
     /** Exempts the flushes of all replicas from the throttle for a moment, because memtables are full and any of them may be ahead in the queue. */
@@ -159,8 +180,8 @@ public final class BackgroundPools implements AutoCloseable {
         return !mayPaceCheckpoints() || System.nanoTime() - expeditedFlushEndNanos < 0;
     }
 
-    /** Blocks until {@code checkpoint} is durable or has failed. No checkpoint is paced meanwhile, because it may be ahead in the queue. */
-    void awaitCheckpoint(CompletableFuture<Manifest> checkpoint) {
+    /** Blocks until {@code checkpoint}, or its flush, has completed or failed. No checkpoint is paced meanwhile, because it may be ahead in the queue. */
+    void awaitCheckpoint(CompletableFuture<?> checkpoint) {
         checkpointWaiterCount.incrementAndGet();
         checkpoint.handle((_, _) -> true).join();
         checkpointWaiterCount.decrementAndGet();

@@ -25,6 +25,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a replica writes a checkpoint, captures its state on the apply thread and writes it in the background.
  * There is no write-ahead log: after a restart the replica replays the commit log from its last checkpoint.
+ *
+ * <p>A checkpoint flushes the memtables, and then syncs all new runs, which takes as long as the merges before it have written. Memtables
+ * that fill meanwhile get an <em>early flush</em>, so the apply thread does not wait for the disk. Only one flush runs at a time.
  */
 final class Checkpointer {
     /** The mean interval. Each is drawn at random around it, so that replicas do not write at the same moment. */
@@ -36,10 +39,17 @@ final class Checkpointer {
     private static final int LOADED_INTERVAL_DIVISOR = 2;
 
     private static final long MAX_GARBAGE_BYTES = 32 << 20;
-    /** Staged commits that start a checkpoint at once, and that make the apply thread wait for the previous one. */
+    /** Staged commits that start a checkpoint at once, and that make the apply thread wait for the previous flush. */
     private static final int MAX_UNMERGED_STAGES = 32;
 
     private static final int MAX_UNFLUSHED_STAGES = 256;
+
+    /** The early flushes during one checkpoint after which its write-back is no longer paced. */
+    private static final int OVERDUE_EARLY_FLUSH_COUNT = 2;
+
+    /** Bounds the log that a restart replays, and the garbage that waits for a checkpoint, on a disk that is too slow for the load. */
+    private static final int MAX_EARLY_FLUSH_COUNT = 6;
+
     /** Measuring the memtables visits every keyspace, so it is repeated only after this many bytes of log, and after a share of their limit. */
     private static final long MEASUREMENT_INTERVAL_BYTES = 64 << 10;
 
@@ -51,6 +61,8 @@ final class Checkpointer {
     private final RetainedCheckpoints retainedCheckpoints;
     private volatile Manifest durableManifest;
     private CompletableFuture<Manifest> lastCheckpoint;
+    private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
+    private int earlyFlushCount;
     private long lastStartNanos = System.nanoTime();
     private long intervalNanos;
     private long unmeasuredBytes;
@@ -101,14 +113,20 @@ final class Checkpointer {
 
     /** Starts a checkpoint if one is due. It blocks only if the memtables fill faster than the disk accepts them. */
     void startIfDue(long timestamp, Horizon horizon) {
-        boolean isOverLimit = isOverMemoryLimit();
-        if (isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES) {
+        boolean needsFlush = isOverMemoryLimit() || committedStageCount >= MAX_UNMERGED_STAGES;
+        if (needsFlush) {
             tasks.pools().expediteFlushes();
         }
         if (committedStageCount >= MAX_UNFLUSHED_STAGES) {
-            awaitLastCheckpoint();
+            waitUntilFlushMayStart();
+        }
+        if (!lastFlush.isDone()) {
+            return;
         }
         if (!lastCheckpoint.isDone()) {
+            if (needsFlush && mayFlushEarly()) {
+                startEarlyFlush(horizon);
+            }
             return;
         }
         long garbageBytes = tasks.directory().getGarbageBytes();
@@ -121,7 +139,7 @@ final class Checkpointer {
         long dueNanos = isUrgent ? SHORT_INTERVAL_NANOS : intervalNanos / (isUseful ? LOADED_INTERVAL_DIVISOR : 1);
         boolean hasChanged = timestamp > durableManifest.timestamp() || garbageBytes > 0 || hasNewStaleCommit;
         boolean isTimerDue = System.nanoTime() - lastStartNanos >= dueNanos;
-        if (hasChanged && (isTimerDue || isOverLimit || committedStageCount >= MAX_UNMERGED_STAGES)) {
+        if (hasChanged && (isTimerDue || needsFlush)) {
             start(timestamp, horizon);
         }
     }
@@ -139,49 +157,82 @@ final class Checkpointer {
             return false;
         }
         unmeasuredBytes = 0;
-        if (!lastCheckpoint.isDone() && getMemtableBytes() > 2 * limitBytes) {
-            awaitLastCheckpoint();
+        if (!(lastFlush.isDone() && lastCheckpoint.isDone()) && getMemtableBytes() > 2 * limitBytes) {
+            waitUntilFlushMayStart();
         }
         return getMemtableBytes() > limitBytes;
     }
 
-    private void awaitLastCheckpoint() {
-        tasks.pools().awaitCheckpoint(lastCheckpoint);
+    /** On a disk that is low on space, only a checkpoint makes room for further runs. */
+    private boolean mayFlushEarly() {
+        return earlyFlushCount < MAX_EARLY_FLUSH_COUNT
+                && tasks.pools().getDiskSpace().getPressure() == DiskSpace.Pressure.NONE;
     }
 
-    private void start(long timestamp, Horizon horizon) {
-        lastStartNanos = System.nanoTime();
-        intervalNanos = INTERVAL_NANOS / 2 + ThreadLocalRandom.current().nextLong(INTERVAL_NANOS);
+    private void waitUntilFlushMayStart() {
+        if (mayFlushEarly()) {
+            tasks.pools().awaitCheckpoint(lastFlush);
+        } else {
+            awaitLastCheckpoint();
+        }
+    }
+
+    private void awaitLastCheckpoint() {
+        tasks.pools().awaitCheckpoint(CompletableFuture.allOf(lastFlush, lastCheckpoint));
+    }
+
+    private void startEarlyFlush(Horizon horizon) {
+        if (++earlyFlushCount == OVERDUE_EARLY_FLUSH_COUNT) {
+            tasks.pools().markCheckpointOverdue(lastCheckpoint);
+        }
+        expireInterval();
+        startFlush(horizon);
+    }
+
+    /** Seals all memtables, and returns the entries of the keyspaces as they are now, which complete when those are flushed. */
+    private CompletableFuture<Map<Integer, Manifest.KeyspaceEntry>> startFlush(Horizon horizon) {
         committedStageCount = 0;
-        // Draining comes first: a run that is released afterwards may still be listed by this checkpoint.
-        List<Run> garbage = tasks.directory().drainGarbage();
-        Catalog catalog = tables.getCatalog();
-        List<StaleCommit> staleCommits = tables.listStaleCommits();
-        int version = tables.getManifestVersion();
         Map<Integer, SealedKeyspace> keyspaces = new HashMap<>();
         // The rows precede their indexes, so they are still readable before each deletion that an index lists as
         // unfinished.
         tables.collectCheckpointedKeyspaces()
                 .forEach((id, keyspace) -> keyspaces.put(id, sealKeyspace(keyspace, tables.getHorizon(id, horizon))));
+        CompletableFuture<Map<Integer, Manifest.KeyspaceEntry>> entries = tasks.submitTask(
+                tasks.pools().flushes,
+                () -> tasks.callThrottled(tasks.pools()::areFlushesUrgent, () -> flushKeyspaces(keyspaces)));
+        lastFlush = entries;
+        return entries;
+    }
+
+    private void start(long timestamp, Horizon horizon) {
+        lastStartNanos = System.nanoTime();
+        intervalNanos = INTERVAL_NANOS / 2 + ThreadLocalRandom.current().nextLong(INTERVAL_NANOS);
+        earlyFlushCount = 0;
+        // Draining comes first: a run that is released afterwards may still be listed by this checkpoint.
+        List<Run> garbage = tasks.directory().drainGarbage();
+        Catalog catalog = tables.getCatalog();
+        List<StaleCommit> staleCommits = tables.listStaleCommits();
+        int version = tables.getManifestVersion();
+        CompletableFuture<Map<Integer, Manifest.KeyspaceEntry>> flush = startFlush(horizon);
         List<Manifest.RangeEntry> ranges = stages.listRanges();
         List<CompletableFuture<Manifest.StageEntry>> stageEntries = stages.captureAll();
-        lastCheckpoint = tasks.submitTask(tasks.pools().checkpoints, () -> {
-            Map<Integer, Manifest.KeyspaceEntry> keyspaceEntries =
-                    tasks.callThrottled(tasks.pools()::areFlushesUrgent, () -> flushKeyspaces(keyspaces));
-            Manifest manifest = new Manifest(
-                    durableManifest.partition(),
-                    timestamp,
-                    catalog,
-                    horizon,
-                    keyspaceEntries,
-                    awaitStages(stageEntries),
-                    version,
-                    staleCommits,
-                    ranges);
-            publishManifest(manifest);
-            tasks.directory().scheduleDeletion(garbage);
-            return manifest;
-        });
+        // No pin spans the two tasks: only a later checkpoint can delete the runs that this one lists.
+        lastCheckpoint = flush.thenCompose(keyspaceEntries ->
+                tasks.submitTask(tasks.pools().getCheckpointPool(), () -> {
+                    Manifest manifest = new Manifest(
+                            durableManifest.partition(),
+                            timestamp,
+                            catalog,
+                            horizon,
+                            keyspaceEntries,
+                            awaitStages(stageEntries),
+                            version,
+                            staleCommits,
+                            ranges);
+                    publishManifest(manifest);
+                    tasks.directory().scheduleDeletion(garbage);
+                    return manifest;
+                }));
     }
 
     /** The lock keeps background tasks from adding their layer in between. */
@@ -226,7 +277,7 @@ final class Checkpointer {
     private void publishManifest(Manifest manifest) throws IOException {
         DiskSpace space = tasks.directory().getSpace();
         for (long runId : manifest.collectRunIds()) {
-            Objects.requireNonNull(tasks.directory().findRun(runId)).sync(space, tasks.pools()::mayPaceCheckpoints);
+            Objects.requireNonNull(tasks.directory().findRun(runId)).sync(space, tasks.pools()::mayPaceWriteBack);
         }
         retainedCheckpoints.replaceManifest(manifest, space);
         durableManifest = manifest;
