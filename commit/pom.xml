@@ -26,11 +26,6 @@
     </dependency>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-core</artifactId>
-      <type>test-jar</type>
-    </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-sql</artifactId>
       <type>test-jar</type>
     </dependency>
