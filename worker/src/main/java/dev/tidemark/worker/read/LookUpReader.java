@@ -4,11 +4,11 @@ import com.google.common.base.Verify;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUp;
 import dev.tidemark.commit.protocol.LookUpProtocol.LookUpResult;
 import dev.tidemark.core.ByteReader;
-import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.GroupSums;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeScan;
 import dev.tidemark.worker.store.ScanPrefix;
@@ -18,9 +18,7 @@ import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +31,15 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
     /** The calls that a connection has in flight bound the memory of responses of this size. */
     private static final int MAX_BYTES = 16 << 10;
 
+    private static final GroupSums.Limits GROUP_LIMITS =
+            new GroupSums.Limits(MAX_VISIT_COUNT, MAX_BYTES, ReadExecution.MAX_INLINE_SORTED_KEY_COUNT);
+
     private final LookUp lookUp;
     private final long timestamp;
     private final List<Row> rows = new ArrayList<>(0);
 
-    /** The sum of each group of an accumulation over the partitions so far, by its stored key. */
-    private @Nullable Map<Bytes, byte[]> groups;
+    /** The groups of an accumulation over the partitions so far. */
+    private @Nullable GroupSums groups;
 
     private @Nullable KeyRange range;
     private @Nullable ScanPrefix prefix;
@@ -63,7 +64,7 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
             return LookUpResult.DECLINED;
         }
         if (groups != null) {
-            for (byte[] group : groups.values()) {
+            for (byte[] group : groups.listRows()) {
                 rows.add(Row.wrapEncoded(group));
             }
         }
@@ -95,14 +96,28 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
         int previousRowCount = scannedRowCount;
         if (source == null
                 || !source.getKeyspace().getCoverage().contains(timestamp)
-                || (source instanceof LocalAggregate aggregate && aggregate.hasOversizedRows(timestamp))
-                || !scanRange(table, source)) {
+                || !(source instanceof LocalAggregate aggregate ? addGroups(aggregate) : scanRange(table, source))) {
             return false;
         }
         source.getKeyspace()
                 .getReadCounter(false)
                 .addReads(replica.getPartition() == 0 ? 1 : 0, scannedRowCount - previousRowCount);
         return true;
+    }
+
+    private boolean addGroups(LocalAggregate aggregate) {
+        if (groups == null) {
+            KeyRange keys = KeyRange.ofPrefix(lookUp.key());
+            if (keys.exceedsDerivedKeys()) {
+                return false;
+            }
+            groups = new GroupSums(keys.lower(), keys.upper(), aggregate.getKeyWidth(), GROUP_LIMITS);
+        }
+        boolean isAdded =
+                !aggregate.hasOversizedRows(timestamp) && groups.tryAddKeyspace(aggregate.getKeyspace(), timestamp);
+        visitCount += groups.getVisitCount() - scannedRowCount;
+        scannedRowCount = groups.getVisitCount();
+        return isAdded;
     }
 
     private boolean scanRange(StoredTable table, DeltaTarget source) {
@@ -133,7 +148,7 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
                 } else {
                     encoded = Objects.requireNonNull(entry.copyValue());
                 }
-                if (!(source instanceof LocalAggregate ? addGroup(keyspace, entry, encoded) : addRow(table, encoded))) {
+                if (!addRow(table, encoded)) {
                     return false;
                 }
             }
@@ -147,18 +162,8 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
         }
         Row row = table.resizeRow(Row.wrapEncoded(encoded), lookUp.columnCount());
         rows.add(row);
-        return countRow(row.getEncoded().length);
-    }
-
-    private boolean addGroup(Keyspace keyspace, Cursor entry, byte[] encoded) {
-        groups = groups == null ? new LinkedHashMap<>() : groups;
-        groups.merge(Bytes.wrap(entry.copyKey()), encoded, keyspace.getOptions().kind()::addDeltas);
-        return countRow(encoded.length);
-    }
-
-    private boolean countRow(int rowBytes) {
         scannedRowCount++;
-        byteCount += rowBytes;
+        byteCount += row.getEncoded().length;
         return byteCount <= MAX_BYTES;
     }
 }

@@ -29,7 +29,7 @@ final class IntegerSums {
             long leftValue = leftReader.readSigned();
             long rightValue = rightReader.readSigned();
             long sum = leftValue + rightValue;
-            if (((leftValue ^ sum) & (rightValue ^ sum)) < 0) {
+            if (hasOverflowed(leftValue, rightValue, sum)) {
                 return null;
             }
             output.writeByte(ValueCodec.LONG);
@@ -37,6 +37,10 @@ final class IntegerSums {
             isZero &= sum == 0;
         }
         return isZero ? Cursor.NO_BYTES : output.toByteArray();
+    }
+
+    static boolean hasOverflowed(long left, long right, long sum) {
+        return ((left ^ sum) & (right ^ sum)) < 0;
     }
 
     private static ByteReader openSums(byte[] row, int keyWidth) {

@@ -1,7 +1,9 @@
 package dev.tidemark.worker.store;
 
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * its immutable layers, and any thread reads it. It owns the runs of its layers.
  */
 public final class Keyspace {
+    /** Follows the keys of all rows and groups, so no scan returns it. */
+    public static final Bytes RESERVED_KEY = KeyCodec.getPrefixEnd(Bytes.EMPTY);
+
     private static final int MAX_STORED_LAYER_COUNT = 256;
 
     /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
@@ -29,6 +34,7 @@ public final class Keyspace {
     private final ScanCostTracker scanCosts = new ScanCostTracker();
     private final ReadCounter fullScans = new ReadCounter();
     private final ReadCounter keyReads = new ReadCounter();
+    private final LayerSummary summary;
     private Memtable memtable;
     /** Newest first. The first layer is the writable memtable. */
     private volatile List<Layer> layers;
@@ -39,10 +45,8 @@ public final class Keyspace {
     /** The rows of the table, if this is one of its indexes. */
     private volatile @Nullable Keyspace indexedRows;
 
-    /** It is replaced whenever the sum of the immutable layers changes. */
-    private volatile LayerSummary summary;
-
-    private boolean isSummaryBuildQueued;
+    /** Whether an additive keyspace has ever had {@link #RESERVED_KEY}. */
+    private volatile boolean mayHaveReservedKey;
 
     private volatile Coverage coverage;
     private volatile long queuedBuildTimestamp = Coverage.NONE;
@@ -69,7 +73,8 @@ public final class Keyspace {
         this.options = options;
         this.coverage = Coverage.startAt(completeSince);
         this.memtable = new Memtable(options.servesLookUps());
-        this.summary = new LayerSummary(directory, memtable);
+        this.summary = new LayerSummary(directory);
+        immutableLayers.forEach(this::detectReservedKey);
         this.layers =
                 Stream.concat(Stream.of(memtable), immutableLayers.stream()).toList();
     }
@@ -172,9 +177,20 @@ public final class Keyspace {
 
     /** Returns a scan for ranges whose keys all have {@code prefix}, or for any ranges if that is null. */
     public RangeScan openScan(long timestamp, @Nullable ScanPrefix prefix) {
-        boolean isAdditive = options.kind() instanceof ValueKind.Additive;
         DeletionMask mask = createMask(timestamp);
-        List<Layer> scanned = isAdditive ? summary.findLayers(timestamp) : null;
+        return new RangeScan(
+                new Snapshot(selectScannedLayers(timestamp, prefix), options.kind(), timestamp, prefix).applyMask(mask),
+                options.kind() instanceof ValueKind.Additive ? null : deletedRanges);
+    }
+
+    /** Returns whether {@link #RESERVED_KEY} has a value at {@code timestamp} in this additive keyspace. */
+    public boolean containsReservedKey(long timestamp) {
+        return mayHaveReservedKey && openSnapshot(timestamp).get(RESERVED_KEY.getArray()) != null;
+    }
+
+    /** Returns the layers that a scan at {@code timestamp} must read, and records that scan. */
+    List<Layer> selectScannedLayers(long timestamp, @Nullable ScanPrefix prefix) {
+        List<Layer> scanned = options.kind() instanceof ValueKind.Additive ? summary.findLayers(timestamp) : null;
         if (scanned == null) {
             scanned = layers;
             scanCosts.recordScan();
@@ -182,9 +198,7 @@ public final class Keyspace {
         if (prefix != null) {
             ((Memtable) scanned.getFirst()).recordPrefixScan();
         }
-        return new RangeScan(
-                new Snapshot(scanned, options.kind(), timestamp, prefix).applyMask(mask),
-                isAdditive ? null : deletedRanges);
+        return scanned;
     }
 
     /** Returns a scan from {@code upperKey}, exclusive, down to {@code lowerKey}, inclusive. */
@@ -215,6 +229,9 @@ public final class Keyspace {
 
     /** Adds {@code additiveRow} to the value of {@code key} in an additive keyspace. Apply thread only. */
     public void add(byte[] key, long timestamp, byte[] additiveRow) {
+        if (Arrays.equals(key, RESERVED_KEY.getArray())) {
+            mayHaveReservedKey = true;
+        }
         Cursor previous = findUnsealedVersion(key);
         put(key, timestamp, options.kind().addDeltas(previous == null ? null : previous.copyValue(), additiveRow));
     }
@@ -270,7 +287,6 @@ public final class Keyspace {
         int replacedCount = memtable.getEntryCount() == 0 ? 1 : 0;
         memtable = memtable.createSuccessor();
         spliceLayers(0, replacedCount, List.of(memtable));
-        resetSummary();
         return layers.subList(1, layers.size());
     }
 
@@ -354,15 +370,20 @@ public final class Keyspace {
             return null;
         }
         discardUnreadableRuns(horizon);
-        if (!isSummaryBuildQueued && summary.isBuildDue(layers.subList(1, layers.size()))) {
-            isSummaryBuildQueued = true;
-            return new Compaction(0, this::buildSummary);
-        }
         if (coverage.getCompleteSince() != Coverage.NONE) {
             deletions = deletions.removePurged(layers, horizon.since());
         }
+        if (planNextMerge(horizon) instanceof Compaction merge) {
+            return merge;
+        }
+        return summary.tryPlanBuild(layers) ? new Compaction(0, this::buildSummary) : null;
+    }
+
+    private @Nullable Compaction planNextMerge(Horizon horizon) {
+        List<Layer> stored = getStoredLayers();
+        List<Layer> remaining =
+                stored.subList(Math.max(0, stored.size() - summary.getMergeableLayerCount(layers)), stored.size());
         // No merge may span a position at which a background task will insert its layer.
-        List<Layer> remaining = getStoredLayers();
         for (long timestamp : listMissingLayerTimestamps().descendingSet()) {
             int newerCount = countNewerLayers(remaining, timestamp);
             if (planMerge(remaining.subList(0, newerCount), false, horizon) instanceof Compaction merge) {
@@ -492,28 +513,24 @@ public final class Keyspace {
             directory.releaseRuns(deltaRuns);
         } else if (!deltaRuns.isEmpty()) {
             spliceLayers(index, index, List.of(new DeltaLayer(deltaRuns, options, timestamp)));
-            resetSummary();
         }
-    }
-
-    private void resetSummary() {
-        summary.release();
-        summary = new LayerSummary(directory, memtable);
     }
 
     private void buildSummary() {
-        LayerSummary target;
+        LayerSummary.Layers inputs;
         RetainedLayers retained;
         synchronized (this) {
-            isSummaryBuildQueued = false;
-            target = summary;
-            if (dropped || !target.tryStartBuild(layers.subList(1, layers.size()))) {
+            if (dropped) {
                 return;
             }
+            inputs = summary.startBuild(layers);
             retained = Objects.requireNonNull(retainLayers());
         }
         try (retained) {
-            target.buildSums(retained.layers().subList(1, retained.layers().size()), options.kind());
+            LayerSummary.Sums sums = summary.buildSums(inputs, options.kind());
+            synchronized (this) {
+                summary.finishBuild(layers, sums);
+            }
         }
     }
 
@@ -593,6 +610,17 @@ public final class Keyspace {
         List<Layer> result = new ArrayList<>(layers.subList(0, fromIndex));
         result.addAll(replacement);
         result.addAll(layers.subList(toIndex, layers.size()));
+        int olderCount = layers.size() - toIndex;
+        replacement.forEach(this::detectReservedKey);
         layers = List.copyOf(result);
+        summary.recordSplice(layers, olderCount, toIndex - fromIndex, replacement.size());
+    }
+
+    private void detectReservedKey(Layer layer) {
+        for (Run run : options.kind() instanceof ValueKind.Additive ? layer.getRuns() : List.<Run>of()) {
+            if (!run.isAfterLastKey(RESERVED_KEY.getArray(), RESERVED_KEY.getLength())) {
+                mayHaveReservedKey = true;
+            }
+        }
     }
 }

@@ -140,19 +140,43 @@ public final class Memtable implements Layer {
 
     /** Returns a cursor over at least the keys with {@code prefix}. */
     Cursor openPrefixCursor(ScanPrefix prefix) {
-        int keyIndex = prefixTable == null ? PrefixTable.NONE : prefixTable.findLastKeyIndex(prefix);
-        if (prefixTable == null
-                || keyIndex == PrefixTable.NONE
-                || prefixTable.getChainLength(keyIndex) > PrefixTable.MAX_SHORT_CHAIN_LENGTH) {
+        if (!(findShortChain(prefix) instanceof int[] newestVersions)) {
             return openOrderedCursor();
-        }
-        int[] newestVersions = new int[prefixTable.getChainLength(keyIndex)];
-        for (int index = newestVersions.length - 1; index >= 0; index--) {
-            newestVersions[index] = versions.getNewestVersion(keyIndex);
-            keyIndex = prefixTable.getPreviousKeyIndex(keyIndex);
         }
         IntArrays.mergeSort(newestVersions, versions::compareKeys);
         return new ChainCursor(newestVersions);
+    }
+
+    /** Returns the newest versions of at least the keys with {@code prefix}, or null if they are many or the prefixes are not indexed. */
+    int @Nullable [] findShortChain(ScanPrefix prefix) {
+        if (prefixTable == null) {
+            return null;
+        }
+        int keyIndex = prefixTable.findLastKeyIndex(prefix);
+        if (keyIndex == PrefixTable.NONE) {
+            return IntArrays.EMPTY_ARRAY;
+        }
+        int length = prefixTable.getChainLength(keyIndex);
+        if (length > PrefixTable.MAX_SHORT_CHAIN_LENGTH) {
+            return null;
+        }
+        int[] newestVersions = new int[length];
+        for (int index = length - 1; index >= 0; index--) {
+            newestVersions[index] = versions.getNewestVersion(keyIndex);
+            keyIndex = prefixTable.getPreviousKeyIndex(keyIndex);
+        }
+        return newestVersions;
+    }
+
+    /** Replaces each of {@code newestVersions} by the one that is visible at {@code timestamp}, in a loop whose cache misses overlap. */
+    void selectVisibleVersions(int[] newestVersions, long timestamp) {
+        for (int index = 0; index < newestVersions.length; index++) {
+            newestVersions[index] = versions.findVisibleVersion(newestVersions[index], timestamp);
+        }
+    }
+
+    void loadVersion(int version, Cursor cursor) {
+        versions.loadVersion(version, cursor);
     }
 
     /** Makes the successor index its prefixes. Any thread may call it. */

@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -35,8 +34,8 @@ public final class LocalAggregate implements DerivedKeyspace {
     /** Separates a key from its representation, and sorts before every value. */
     private static final int REPRESENTATION_MARKER = 0;
 
-    /** Counts the rows that were too large to store. It follows all other keys, so no scan returns it. */
-    private static final Bytes OVERSIZED_ROWS_KEY = KeyCodec.getPrefixEnd(Bytes.EMPTY);
+    /** Counts the rows that were too large to store. */
+    private static final Bytes OVERSIZED_ROWS_KEY = Keyspace.RESERVED_KEY;
 
     /** The heap of one group of an {@link Accumulator} besides its values. */
     private static final int GROUP_OVERHEAD_BYTES = 128;
@@ -86,7 +85,7 @@ public final class LocalAggregate implements DerivedKeyspace {
      * tell whether a read selects it.
      */
     public boolean hasOversizedRows(long timestamp) {
-        return keyspace.openSnapshot(timestamp).get(OVERSIZED_ROWS_KEY.getArray()) != null;
+        return keyspace.containsReservedKey(timestamp);
     }
 
     @Override

@@ -146,7 +146,7 @@ class PrefixScanTest {
         tasks.clear();
     }
 
-    private static void flushMemtables(Keyspace keyspace) {
+    static void flushMemtables(Keyspace keyspace) {
         for (Layer layer : keyspace.sealMemtable()) {
             if (layer instanceof Memtable memtable) {
                 keyspace.flushMemtable(memtable, Horizon.INITIAL);
