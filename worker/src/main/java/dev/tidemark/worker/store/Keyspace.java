@@ -4,12 +4,9 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -25,13 +22,9 @@ public final class Keyspace {
 
     private static final int MAX_STORED_LAYER_COUNT = 256;
 
-    /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
-    private static final long MAX_SMALL_OUTPUT_BYTES = 1 << 20;
-
     private final RunDirectory directory;
     private final KeyspaceOptions options;
-    private final Set<Layer> mergingLayers = new HashSet<>();
-    private final ScanCostTracker scanCosts = new ScanCostTracker();
+    private final MergePlanner planner;
     private final ReadCounter fullScans = new ReadCounter();
     private final ReadCounter keyReads = new ReadCounter();
     private final LayerSummary summary;
@@ -73,6 +66,7 @@ public final class Keyspace {
         this.options = options;
         this.coverage = Coverage.startAt(completeSince);
         this.memtable = new Memtable(options.servesLookUps());
+        this.planner = new MergePlanner(directory, options);
         this.summary = new LayerSummary(directory);
         immutableLayers.forEach(this::detectReservedKey);
         this.layers =
@@ -167,7 +161,7 @@ public final class Keyspace {
 
     /** Replaces the unfinished deletion at {@code timestamp} by its tombstones, and takes ownership of {@code deltaRuns}. */
     public synchronized void finishDeletion(List<Run> deltaRuns, long timestamp) {
-        insertDeltaLayer(countNewerLayers(layers, timestamp), deltaRuns, timestamp);
+        insertDeltaLayer(MergePlanner.countNewerLayers(layers, timestamp), deltaRuns, timestamp);
         deletions = deletions.remove(timestamp);
     }
 
@@ -193,7 +187,7 @@ public final class Keyspace {
         List<Layer> scanned = options.kind() instanceof ValueKind.Additive ? summary.findLayers(timestamp) : null;
         if (scanned == null) {
             scanned = layers;
-            scanCosts.recordScan();
+            planner.recordScan();
         }
         if (prefix != null) {
             ((Memtable) scanned.getFirst()).recordPrefixScan();
@@ -329,7 +323,7 @@ public final class Keyspace {
     /** Completes the catch-up with the sum of its changes, and takes ownership of {@code deltaRuns}. */
     public synchronized void finishCatchUp(List<Run> deltaRuns) {
         long timestamp = Objects.requireNonNull(coverage.catchUp()).last();
-        insertDeltaLayer(countNewerLayers(layers, timestamp), deltaRuns, timestamp);
+        insertDeltaLayer(MergePlanner.countNewerLayers(layers, timestamp), deltaRuns, timestamp);
         coverage = coverage.finishCatchUp();
     }
 
@@ -373,37 +367,24 @@ public final class Keyspace {
         if (coverage.getCompleteSince() != Coverage.NONE) {
             deletions = deletions.removePurged(layers, horizon.since());
         }
-        if (planNextMerge(horizon) instanceof Compaction merge) {
-            return merge;
+        List<Layer> stored = getStoredLayers();
+        MergePlanner.Merge merge = planner.planMerge(
+                stored.subList(Math.max(0, stored.size() - summary.getMergeableLayerCount(layers)), stored.size()),
+                coverage.since() != Coverage.NONE,
+                new MergePlanner.Constraints(horizon, deletions, listMissingLayerTimestamps(), getBacklogLevel()));
+        if (merge != null) {
+            return createCompaction(merge, horizon);
         }
         return summary.tryPlanBuild(layers) ? new Compaction(0, this::buildSummary) : null;
     }
 
-    private @Nullable Compaction planNextMerge(Horizon horizon) {
-        List<Layer> stored = getStoredLayers();
-        List<Layer> remaining =
-                stored.subList(Math.max(0, stored.size() - summary.getMergeableLayerCount(layers)), stored.size());
-        // No merge may span a position at which a background task will insert its layer.
-        for (long timestamp : listMissingLayerTimestamps().descendingSet()) {
-            int newerCount = countNewerLayers(remaining, timestamp);
-            if (planMerge(remaining.subList(0, newerCount), false, horizon) instanceof Compaction merge) {
-                return merge;
-            }
-            remaining = remaining.subList(newerCount, remaining.size());
-        }
-        return planMerge(remaining, coverage.since() != Coverage.NONE, horizon);
-    }
-
     /** Returns the next merge of a history that a slot holds before {@code readerSince}, so that its files do not exhaust the node's mappings. */
     public synchronized @Nullable Compaction planHeldHistoryMerge(Horizon horizon, long readerSince) {
-        if (dropped || !options.isTimeOrdered() || horizon.since() >= readerSince || !mergingLayers.isEmpty()) {
+        if (dropped || !options.isTimeOrdered() || horizon.since() >= readerSince) {
             return null;
         }
-        List<Layer> inputs = CompactionPolicy.selectHeldLayers(getStoredLayers(), readerSince);
-        long outputBytes = inputs.stream().mapToLong(Layer::getByteCount).sum();
-        return !inputs.isEmpty() && directory.tryClaimSpace(outputBytes, false)
-                ? createCompaction(inputs, false, horizon, outputBytes)
-                : null;
+        MergePlanner.Merge merge = planner.planHeldHistoryMerge(getStoredLayers(), readerSince);
+        return merge == null ? null : createCompaction(merge, horizon);
     }
 
     /** Returns how far the merges or the passes of range deletions are behind, for {@link BackgroundThrottle#updateLimit}. */
@@ -466,48 +447,6 @@ public final class Keyspace {
         }
     }
 
-    private @Nullable Compaction planMerge(List<Layer> adjacent, boolean includesOldest, Horizon horizon) {
-        List<Layer> candidates = adjacent.stream()
-                .takeWhile(layer -> !mergingLayers.contains(layer))
-                .toList();
-        boolean endsWithOldest = includesOldest && candidates.size() == adjacent.size();
-        DiskSpace.Pressure pressure = directory.getSpace().getPressure();
-        List<Layer> purged = endsWithOldest
-                ? CompactionPolicy.selectPurgeInputs(candidates, deletions, horizon, pressure)
-                : List.of();
-        List<Layer> inputs = purged.isEmpty()
-                ? CompactionPolicy.selectInputs(candidates, endsWithOldest, options, horizon, pressure)
-                : purged;
-        if (inputs.isEmpty()
-                && mergingLayers.isEmpty()
-                && listMissingLayerTimestamps().isEmpty()) {
-            inputs = scanCosts.selectInputs(adjacent);
-        }
-        if (inputs.isEmpty()) {
-            return null;
-        }
-        boolean discardsTombstones = endsWithOldest && inputs.getLast() == adjacent.getLast();
-        long outputBytes =
-                CompactionPolicy.estimateLiveBytes(inputs, deletions, discardsTombstones ? horizon.since() : 0);
-        boolean freesSpace = discardsTombstones
-                && (options.retention() != KeyspaceOptions.Retention.VISIBLE_VERSIONS
-                        || !purged.isEmpty()
-                        || CompactionPolicy.hasExcessGarbage(inputs, horizon, pressure));
-        if (directory.tryClaimSpace(
-                outputBytes, freesSpace || getBacklogLevel() > 1 || outputBytes <= MAX_SMALL_OUTPUT_BYTES)) {
-            return createCompaction(inputs, discardsTombstones, horizon, outputBytes);
-        }
-        // A merge of newer layers may fit.
-        return planMerge(adjacent.subList(0, adjacent.indexOf(inputs.getLast())), false, horizon);
-    }
-
-    /** An empty memtable counts as newer than any timestamp. */
-    private static int countNewerLayers(List<Layer> newestFirst, long timestamp) {
-        return (int) newestFirst.stream()
-                .takeWhile(layer -> layer.getMinTimestamp() > timestamp)
-                .count();
-    }
-
     private void insertDeltaLayer(int index, List<Run> deltaRuns, long timestamp) {
         if (dropped) {
             directory.releaseRuns(deltaRuns);
@@ -544,9 +483,8 @@ public final class Keyspace {
         return current.subList(start, current.size());
     }
 
-    private Compaction createCompaction(
-            List<Layer> inputs, boolean includesOldest, Horizon horizon, long claimedBytes) {
-        mergingLayers.addAll(inputs);
+    private Compaction createCompaction(MergePlanner.Merge merge, Horizon horizon) {
+        List<Layer> inputs = merge.inputs();
         RangeDeletions applied = deletions;
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
@@ -557,30 +495,31 @@ public final class Keyspace {
                 if (!dropped) {
                     replaceLayers(
                             inputs,
-                            new LayerMerger(directory, options, horizon, applied).mergeLayers(inputs, includesOldest));
+                            new LayerMerger(directory, options, horizon, applied)
+                                    .mergeLayers(inputs, merge.discardsTombstones()));
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);
             }
             directory.releaseRuns(inputRuns);
-            directory.releaseClaim(claimedBytes);
+            directory.releaseClaim(merge.claimedBytes());
         });
     }
 
     private synchronized void cancelMerge(List<Layer> inputs) {
-        inputs.forEach(mergingLayers::remove);
+        planner.endMerge(inputs);
     }
 
     private void discardUnreadableRuns(Horizon horizon) {
         List<Layer> expired = CompactionPolicy.selectExpiredLayers(getStoredLayers(), options, horizon);
-        if (!expired.isEmpty() && Collections.disjoint(expired, mergingLayers)) {
+        if (!expired.isEmpty() && !planner.isMergingAny(expired)) {
             replaceLayers(expired, null);
         }
         for (Layer layer : layers) {
-            if (!mergingLayers.contains(layer)
-                    && layer instanceof RunLayer stored
+            if (layer instanceof RunLayer stored
                     && stored.superseded() != null
-                    && stored.maxTimestamp() <= horizon.since()) {
+                    && stored.maxTimestamp() <= horizon.since()
+                    && !planner.isMergingAny(List.of(layer))) {
                 replaceLayers(
                         List.of(layer),
                         new RunLayer(
@@ -594,7 +533,7 @@ public final class Keyspace {
     }
 
     private synchronized void replaceLayers(List<Layer> inputs, @Nullable RunLayer output) {
-        inputs.forEach(mergingLayers::remove);
+        planner.endMerge(inputs);
         boolean keepsOutput = output != null && output.getEntryCount() > 0 && !dropped;
         if (!dropped) {
             int start = layers.indexOf(inputs.getFirst());
