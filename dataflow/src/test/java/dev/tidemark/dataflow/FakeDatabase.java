@@ -241,7 +241,9 @@ public class FakeDatabase implements Environment, DataSource {
             UpdateCursor page = UpdateCursor.of(List.copyOf(tail));
             pages.add(
                     spec.reduction() instanceof ReadSpec.Accumulate reduction
-                            ? new Accumulator(reduction.accumulation()).accumulate(page)
+                            ? new Accumulator(new ReadSpec.Accumulate(
+                                            reduction.accumulation(), null, reduction.summary()))
+                                    .accumulate(page)
                             : page);
             tail.clear();
         }

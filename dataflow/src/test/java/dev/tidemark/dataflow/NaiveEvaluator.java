@@ -127,6 +127,7 @@ final class NaiveEvaluator {
         return switch (call.function()) {
             case "count" -> Long.valueOf(values.size());
             case "sum" -> values.stream().reduce(Long::sum).orElse(null);
+            case "array_agg" -> Row.of(values.stream().sorted().toArray());
             case "min" -> values.stream().min(Long::compare).orElse(null);
             default -> values.stream().max(Long::compare).orElse(null);
         };

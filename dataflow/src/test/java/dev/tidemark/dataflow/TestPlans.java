@@ -1,5 +1,6 @@
 package dev.tidemark.dataflow;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.dataflow.operator.DataflowPlan;
@@ -32,15 +33,16 @@ public final class TestPlans {
 
     public static final List<SqlType> TYPES = Collections.nCopies(4, SqlType.INT8);
     public static final Catalog CATALOG = new Catalog(
-            1,
-            200,
-            Map.of(
-                    INDEXED, defineTable(INDEXED, List.of(0), List.of(List.of(1), List.of(2, 3))),
-                    UNINDEXED, defineTable(UNINDEXED, List.of(0), List.of()),
-                    COMPOSITE, defineTable(COMPOSITE, List.of(0, 1), List.of(List.of(2)))),
-            Map.of(),
-            Map.of(),
-            Map.of());
+                    1,
+                    200,
+                    Map.of(
+                            INDEXED, defineTable(INDEXED, List.of(0), List.of(List.of(1), List.of(2, 3))),
+                            UNINDEXED, defineTable(UNINDEXED, List.of(0), List.of()),
+                            COMPOSITE, defineTable(COMPOSITE, List.of(0, 1), List.of(List.of(2)))),
+                    Map.of(),
+                    Map.of(),
+                    Map.of())
+            .withClusterVersion(ClusterVersion.V0_6.getNumber());
 
     private TestPlans() {}
 

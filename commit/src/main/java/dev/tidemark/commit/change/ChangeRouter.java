@@ -248,7 +248,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         }
         sendUpdates();
         if ((retentionBudget.isExceeded() && !prefetching && !statement.isCatchingUp())
-                || memory.getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
+                || memory.getRoot().getUsedBytes() > host.getDataflowLimits().maxStatementBytes()
                 || (complete && statement == statements.getLast())) {
             forEachUpdate(List.of(statement), released -> {
                 memory.addBytes(-estimateBytes(released));

@@ -50,7 +50,8 @@ public final class PlanFootprint {
         Map<Integer, TableDefinition> tables = new TreeMap<>();
         Map<Integer, ViewDefinition> views = new TreeMap<>();
         collectDefinitions(catalog, plan, tables, views);
-        return new Catalog(catalog.version(), catalog.nextId(), tables, views, Map.of(), Map.of());
+        return new Catalog(catalog.version(), catalog.nextId(), tables, views, Map.of(), Map.of())
+                .withClusterVersion(catalog.clusterVersion());
     }
 
     /** Returns the ids of the tables that {@code plan} scans, itself or through views. */

@@ -280,7 +280,7 @@ final class RecordingSource implements DataSource {
     /** {@code opener} reads the part of {@code spec} that the working set lacks. */
     UpdateCursor recordRead(ReadSpec spec, long timestamp, Function<ReadSpec, UpdateCursor> opener) {
         // Updates cannot be applied to the first rows of a selection, so the working set holds them only as a hint.
-        if (timestamp != currentTimestamp || (spec.reduction() instanceof ReadSpec.TopRows top && !top.isHint())) {
+        if (timestamp != currentTimestamp || spec.isTruncated()) {
             if (inQuery) {
                 throw new TooLargeException();
             }

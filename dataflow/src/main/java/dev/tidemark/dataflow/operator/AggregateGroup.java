@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
+import dev.tidemark.dataflow.source.TopValues;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.AggregateLayout;
@@ -24,16 +25,19 @@ final class AggregateGroup {
      *
      * @param usages one for each key of {@code layout}
      * @param insertOnly whether all retractions precede all insertions
+     * @param summaryCapacity that of {@link ReduceNode}
      */
     record Shape(
             AggregateLayout layout,
             int keyWidth,
             List<ValueUsage> usages,
             boolean insertOnly,
+            int summaryCapacity,
             SpilledValues.SharedStore valueStore) {}
 
     private static final int COUNT_INDEX = 0;
     private static final ValueMultiset[] NO_VALUES = {};
+    private static final TopValues[] NO_SUMMARIES = {};
 
     private final Shape shape;
 
@@ -48,18 +52,26 @@ final class AggregateGroup {
 
     private final @Nullable ValueMultiset[] values;
 
+    /** One for each value key, if the additive rows have summaries of those. */
+    private final TopValues[] summaries;
+
     AggregateGroup(Shape shape, Row key) {
         this.shape = shape;
         encodedKey = key.getEncoded();
         totals = new long[1 + shape.layout().sums().size()];
+        int groupWidth = shape.layout().groupWidth();
+        summaries = shape.summaryCapacity() == 0 ? NO_SUMMARIES : new TopValues[shape.keyWidth() - groupWidth];
+        Arrays.setAll(
+                summaries,
+                index -> new TopValues(shape.usages().get(groupWidth + index).needsGreatest()));
         ValueMultiset[] multisets = NO_VALUES;
-        for (int index = 0; index < shape.usages().size(); index++) {
+        for (int index = 0; index < shape.usages().size() - summaries.length; index++) {
             ValueUsage usage = shape.usages().get(index);
             if (usage.needsAnyValue()) {
                 multisets =
                         multisets.length == 0 ? new ValueMultiset[shape.usages().size()] : multisets;
                 multisets[index] = usage.needsCollection()
-                        ? new CollectedValues(usage)
+                        ? new CollectedValues(usage, groupWidth == 0 ? null : shape.valueStore())
                         : new ResidentValues(shape.valueStore(), usage, shape.insertOnly());
             }
         }
@@ -79,6 +91,22 @@ final class AggregateGroup {
                 values[index] = multiset.add(value, rowCount, memory);
             }
         }
+        for (int index = 0; index < summaries.length; index++) {
+            if (additiveRow.get(shape.layout().groupWidth() + index) instanceof Row summary) {
+                long copyCount = (Long) Objects.requireNonNull(additiveRow.get(additiveRow.getWidth() - 1));
+                addSummary(summaries[index], summary, diff * copyCount, memory);
+            }
+        }
+    }
+
+    /** A summary cannot spill, so it stops growing when the operator has filled its memory. */
+    private void addSummary(TopValues target, Row summary, long multiplier, Execution memory) {
+        long previousBytes = target.estimateHeapBytes();
+        target.addSummary(summary, multiplier, shape.summaryCapacity());
+        while (memory.shouldSpill() && target.getSize() > 1 && target.estimateHeapBytes() > previousBytes) {
+            target.truncateValues(target.getSize() - 1);
+        }
+        memory.reserveBytes(target.estimateHeapBytes() - previousBytes);
     }
 
     private void addToTotal(int index, @Nullable Object value, long diff) {
@@ -132,9 +160,23 @@ final class AggregateGroup {
                             (error, errorCount) -> output.add(new Update(createErrorRow(key, error), errorCount)));
         }
         if (rowCount > 0 || key.getWidth() == 0) {
-            output.add(new Update(computeRow(key), 1));
+            output.add(new Update(restoreAndComputeRow(key), 1));
         }
         return output;
+    }
+
+    private Row restoreAndComputeRow(Row key) {
+        for (int index = 0; index < values.length; index++) {
+            if (values[index] instanceof CollectedValues spilled && spilled.isSpilled()) {
+                try (Execution memory = shape.valueStore().createMemory()) {
+                    values[index] = spilled.restoreRecords(memory);
+                    return restoreAndComputeRow(key);
+                } finally {
+                    values[index] = spilled;
+                }
+            }
+        }
+        return computeRow(key);
     }
 
     private Row computeRow(Row key) {
@@ -179,13 +221,23 @@ final class AggregateGroup {
             case AggregateLayout.Count(int sumIndex) -> getLong(1 + sumIndex);
             case AggregateLayout.Sum(AggregateCall call, int sumIndex, int countIndex) ->
                 AggregateFunctions.finishSum(call, getTotal(1 + sumIndex), getLong(1 + countIndex));
-            case AggregateLayout.Extreme(int keyIndex, boolean greatest) ->
-                getValues(keyIndex).findExtreme(greatest);
+            case AggregateLayout.Extreme(int keyIndex, boolean greatest) -> findExtreme(keyIndex, greatest);
             case AggregateLayout.Distinct(AggregateCall call, int keyIndex) ->
                 AggregateFunctions.finishDistinct(call, getValues(keyIndex));
             case AggregateLayout.Collect(AggregateCall call, int keyIndex) ->
                 AggregateFunctions.finishCollection(call, (CollectedValues) getValues(keyIndex));
         };
+    }
+
+    private @Nullable Object findExtreme(int keyIndex, boolean greatest) {
+        if (summaries.length == 0 || keyIndex < shape.layout().groupWidth()) {
+            return getValues(keyIndex).findExtreme(greatest);
+        }
+        TopValues summary = summaries[keyIndex - shape.layout().groupWidth()];
+        if (!summary.isExtremeKnown()) {
+            throw new SummarizedExtremesNode.FallbackException("all known values of a group were retracted");
+        }
+        return summary.findExtreme();
     }
 
     private ValueMultiset getValues(int keyIndex) {

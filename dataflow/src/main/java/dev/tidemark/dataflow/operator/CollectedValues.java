@@ -6,6 +6,7 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.sort.MergeReader;
 import dev.tidemark.dataflow.source.RowOrder;
 import dev.tidemark.dataflow.source.RowSizeLimit;
 import dev.tidemark.dataflow.source.RowSorter;
@@ -21,13 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records that {@code array_agg} and {@code string_agg} combine. A result needs all of them, in its own order, so they are hashed, and sorted
- * when it is computed. Each is kept as its encoding alone, because the garbage collector pays for every object. They never spill, because the
- * result is as large as they are.
+ * when it is computed. Each is kept as its encoding alone, because the garbage collector pays for every object. The result is as large as they are, so they spill only
+ * to make room for other groups, and {@link #restoreRecords} reads them back for each result.
  */
 final class CollectedValues implements ValueMultiset {
     private static final int INITIAL_CAPACITY = 4;
 
-    private final boolean needsCopies;
+    private final ValueUsage usage;
+
+    /** Null if the records never spill. */
+    private final SpilledValues.@Nullable SharedStore store;
+
+    private final long id;
+    private boolean isSpilled;
+    private long reservedBytes;
 
     /** The entries, in the order of their insertion. One whose count is 0 has no record, and stays until the arrays are full. */
     private byte[] @Nullable [] records = new byte[INITIAL_CAPACITY][];
@@ -39,13 +47,58 @@ final class CollectedValues implements ValueMultiset {
     /** An open-addressing table with twice the capacity. A slot has the hash of a record, and then the index of its entry plus 1. */
     private long[] slots = new long[2 * INITIAL_CAPACITY];
 
-    CollectedValues(ValueUsage usage) {
-        needsCopies = usage.needsCopies();
+    CollectedValues(ValueUsage usage, SpilledValues.@Nullable SharedStore store) {
+        this.usage = usage;
+        this.store = store;
+        id = store == null ? 0 : store.allocateId();
     }
 
     @Override
     public ValueMultiset add(Object value, long diff, Execution memory) {
-        Row record = (Row) value;
+        if (isSpilled) {
+            spillRecord((Row) value, diff);
+            return this;
+        }
+        addRecord((Row) value, diff, memory);
+        if (store != null && recordCount > 1 && memory.shouldSpill()) {
+            spillRecords(memory);
+        }
+        return this;
+    }
+
+    boolean isSpilled() {
+        return isSpilled;
+    }
+
+    /** Returns a copy of the spilled records that counts in {@code memory}. */
+    CollectedValues restoreRecords(Execution memory) {
+        SpilledValues.SharedStore shared = Objects.requireNonNull(store);
+        CollectedValues copy = new CollectedValues(usage, null);
+        for (MergeReader rows = shared.openStore().findRows(shared.encodeUnorderedKey(id)); rows.moveToNext(); ) {
+            copy.addRecord(rows.getRow(), rows.getDiff(), memory);
+        }
+        return copy;
+    }
+
+    private void spillRecords(Execution memory) {
+        memory.reserveBytes(-reservedBytes);
+        for (int index = 0; index < entryCount; index++) {
+            if (records[index] instanceof byte[] record) {
+                spillRecord(Row.wrapEncoded(record), counts[index]);
+            }
+        }
+        isSpilled = true;
+        records = new byte[0][];
+        counts = new long[0];
+        slots = new long[0];
+    }
+
+    private void spillRecord(Row record, long diff) {
+        SpilledValues.SharedStore shared = Objects.requireNonNull(store);
+        shared.openStore().add(shared.encodeUnorderedKey(id), record, diff);
+    }
+
+    private void addRecord(Row record, long diff, Execution memory) {
         int previousRecordCount = recordCount;
         int index = findOrAddEntry(record.getEncoded(), record.hashCode());
         counts[index] += diff;
@@ -54,12 +107,13 @@ final class CollectedValues implements ValueMultiset {
             recordCount--;
         }
         int sizeChange = recordCount - previousRecordCount;
-        if (needsCopies && diff != sizeChange) {
+        long changeBytes = sizeChange * Execution.estimateBytes(record);
+        if (usage.needsCopies() && diff != sizeChange) {
             // Copies share their value here, but not once the result is encoded.
-            memory.reserveBytes((diff - sizeChange) * RowSizeLimit.measureValue(record.get(0)));
+            changeBytes += (diff - sizeChange) * RowSizeLimit.measureValue(record.get(0));
         }
-        memory.reserveBytes(sizeChange * Execution.estimateBytes(record));
-        return this;
+        reservedBytes += changeBytes;
+        memory.reserveBytes(changeBytes);
     }
 
     private int findOrAddEntry(byte[] record, int hash) {

@@ -147,6 +147,10 @@ public final class Execution implements AutoCloseable {
                 && (getBytesUntilSpill() < 0 || limits.memory().isUnderPressure());
     }
 
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
     /** Returns how much more the operator may hold unless memory is scarce. */
     long getBytesUntilSpill() {
         return Math.min(

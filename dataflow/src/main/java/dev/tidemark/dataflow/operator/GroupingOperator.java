@@ -11,6 +11,7 @@ import dev.tidemark.dataflow.sort.ExternalSort;
 import dev.tidemark.dataflow.sort.MergeReader;
 import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.Cursors;
+import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class GroupingOperator<G> implements Operator {
     private static final int GROUP_BYTES = 200;
+    private static final int MAX_UNCOUNTED_OUTPUT_BYTES = 1024;
 
     /** A spilled group with more bytes of rows than this returns to memory when it changes, so that later changes are cheap. */
     private static final int MAX_SPILLED_GROUP_BYTES = 1 << 18;
@@ -90,12 +91,15 @@ abstract class GroupingOperator<G> implements Operator {
     public UpdateCursor advance(long afterTimestamp, long timestamp) {
         Map<Bytes, List<Update>> oldOutputs = new LinkedHashMap<>();
         Overflow overflow = new Overflow(groupMemory);
-        UpdateCursor errors = consumeInput(source.advance(afterTimestamp, timestamp), (key, update) -> {
+        long[] remainingBytes = {execution.getLimits().sortRunBytes()};
+        UpdateCursor errors = consumeInput(source.advance(afterTimestamp, timestamp), (key, update, output) -> {
             G group = groups.get(key);
             if (group == null && overflow.tryAdd(key, update)) {
                 return;
             }
-            oldOutputs.computeIfAbsent(key, _ -> group == null ? List.of() : computeOutput(group));
+            oldOutputs.computeIfAbsent(
+                    key,
+                    _ -> group == null ? List.of() : retainOrRetract(computeOutput(group), remainingBytes, output));
             addRow(
                     group == null ? addGroup(groups, key, update.row(), groupMemory) : group,
                     update.row(),
@@ -108,14 +112,33 @@ abstract class GroupingOperator<G> implements Operator {
                 overflow.openOutput(this::computeSpilledChange)));
     }
 
+    /** Returns {@code oldOutput} if it is small or fits {@code remainingBytes}. Otherwise it adds its retraction to {@code output}. */
+    private List<Update> retainOrRetract(List<Update> oldOutput, long[] remainingBytes, List<Update> output) {
+        long byteCount = UpdateBatch.estimateHeapBytes(oldOutput);
+        if (byteCount
+                > Math.min(MAX_UNCOUNTED_OUTPUT_BYTES, execution.getLimits().sortRunBytes())) {
+            remainingBytes[0] -= byteCount;
+            if (remainingBytes[0] < 0) {
+                oldOutput.forEach(update -> output.add(new Update(update.row(), -update.diff())));
+                return List.of();
+            }
+        }
+        return oldOutput;
+    }
+
+    /** Receives an input row with its group key, and may add to {@code output}. */
+    private interface InputConsumer {
+        void acceptUpdate(Bytes key, Update update, List<Update> output);
+    }
+
     /** Passes the rows of {@code input} with their group keys to {@code consumer}, and yields the errors of no group. */
-    private UpdateCursor consumeInput(UpdateCursor input, BiConsumer<Bytes, Update> consumer) {
+    private UpdateCursor consumeInput(UpdateCursor input, InputConsumer consumer) {
         return execution.mapUpdates(execution.admitLargeRows(input), (update, output) -> {
             Row error = findUngroupedError(update.row());
             if (error != null) {
                 output.add(new Update(error, update.diff()));
             } else {
-                consumer.accept(encodeKey(update.row()), update);
+                consumer.acceptUpdate(encodeKey(update.row()), update, output);
             }
         });
     }
@@ -273,7 +296,7 @@ abstract class GroupingOperator<G> implements Operator {
                 loaded.put(Bytes.EMPTY, createGroup(Row.EMPTY));
             }
             return Cursors.concatenate(List.of(
-                    consumeInput(input, this::addOrSpill),
+                    consumeInput(input, (key, update, _) -> addOrSpill(key, update)),
                     Cursors.withCloseAction(
                             emitLazily(this::iterateGroups, GroupingOperator.this::computeOutput), this::releaseGroups),
                     overflow.openOutput(GroupingOperator.this::computeSpilledOutput)));

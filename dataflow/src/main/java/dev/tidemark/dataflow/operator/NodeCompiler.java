@@ -1,6 +1,7 @@
 package dev.tidemark.dataflow.operator;
 
 import com.google.common.base.Suppliers;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
@@ -298,10 +299,17 @@ final class NodeCompiler {
 
     private Node compileScanAggregate(PhysicalPlan.ScanAggregate aggregate) {
         AggregateLayout layout = AggregateLayout.of(aggregate.plan());
-        Node additiveRows = ScanNode.createForAccumulation(
-                new TableAccess(aggregate.read()),
-                new Accumulation(aggregate.read().filter(), layout.keys(), layout.sums()),
-                layout.countExtremeOnlyKeys());
-        return reduceRows(measureNode(aggregate.read(), additiveRows), aggregate.plan());
+        TableRead read = aggregate.read();
+        TableAccess access = new TableAccess(read);
+        Node additiveRows = measureNode(
+                read,
+                ScanNode.createForAccumulation(
+                        access,
+                        new Accumulation(read.filter(), layout.keys(), layout.sums()),
+                        layout.countExtremeOnlyKeys()));
+        return layout.countExtremeOnlyKeys() > 0 && catalog.hasReached(ClusterVersion.V0_6)
+                ? SummarizedExtremesNode.create(
+                        access, read.filter(), layout, additiveRows, scan -> measureNode(read, scan), isWrite)
+                : reduceRows(additiveRows, aggregate.plan());
     }
 }

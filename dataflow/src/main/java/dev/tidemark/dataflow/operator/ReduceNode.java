@@ -16,23 +16,35 @@ import org.jspecify.annotations.Nullable;
  * @param keyWidth the number of key columns of the additive rows, which may exceed that of the layout
  * @param monotonic whether a load of committed rows yields any retractions before all insertions, so that min and max
  *     need not keep every value. The uncommitted changes of a transaction arrive last.
+ * @param summaryCapacity if positive, the additive rows have a {@link ReadSpec.Summary}, and a group keeps this many values of each extreme
  */
 record ReduceNode(
         Node input,
         AggregateLayout layout,
         int keyWidth,
         boolean monotonic,
+        int summaryCapacity,
         List<ValueUsage> usages,
         List<Integer> groupColumns)
         implements Node {
     private static final int SUM_BYTES = 56;
+    private static final int SUMMARY_BYTES = 96;
 
     ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic) {
+        this(input, layout, keyWidth, monotonic, 0);
+    }
+
+    ReduceNode(Node summaries, AggregateLayout layout, int summaryCapacity) {
+        this(summaries, layout, layout.keys().size(), false, summaryCapacity);
+    }
+
+    private ReduceNode(Node input, AggregateLayout layout, int keyWidth, boolean monotonic, int summaryCapacity) {
         this(
                 input,
                 layout,
                 keyWidth,
                 monotonic,
+                summaryCapacity,
                 IntStream.range(0, layout.keys().size())
                         .mapToObj(index -> ValueUsage.of(layout, index))
                         .toList(),
@@ -54,7 +66,7 @@ record ReduceNode(
     }
 
     private final class ReduceOperator extends GroupingOperator<AggregateGroup> {
-        private final int inputWidth = keyWidth + 1 + layout.sums().size();
+        private final int inputWidth = keyWidth + 1 + layout.sums().size() + (summaryCapacity > 0 ? 1 : 0);
         private final AggregateGroup.Shape shape;
 
         ReduceOperator(Execution execution) {
@@ -64,6 +76,7 @@ record ReduceNode(
                     keyWidth,
                     usages,
                     monotonic && hasExtremes() && execution.readsCommittedSnapshot(),
+                    summaryCapacity,
                     new SpilledValues.SharedStore(execution));
         }
 
@@ -94,7 +107,8 @@ record ReduceNode(
         @Override
         long estimateGroupBytes(Bytes key) {
             return super.estimateGroupBytes(key)
-                    + (long) SUM_BYTES * layout.sums().size();
+                    + (long) SUM_BYTES * layout.sums().size()
+                    + (summaryCapacity > 0 ? (long) SUMMARY_BYTES * layout.countExtremeOnlyKeys() : 0);
         }
 
         @Override

@@ -70,6 +70,16 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         return new SnapshotChoiceNode(retractable, insertOnly);
     }
 
+    /** Returns a scan whose rows the replicas reduce to additive rows with {@code summary}. */
+    static ScanNode createForSummaries(
+            TableAccess access, Accumulation accumulation, ReadSpec.@Nullable Summary summary) {
+        return new ScanNode(access, (condition, context) -> {
+            Accumulation bound = bindAccumulation(accumulation, context);
+            return new ReadSpec(
+                    access.getTable().id(), condition, bound.filter(), new ReadSpec.Accumulate(bound, null, summary));
+        });
+    }
+
     /** Returns a scan that yields a superset of the rows whose {@code projection} is within {@code window} in {@code order}. */
     static ScanNode createForTopRows(
             TableAccess access, List<Expression> projection, List<SortKey> order, RowWindow window) {
@@ -88,11 +98,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
     }
 
     private static ScanNode createAccumulatingScan(TableAccess access, Accumulation accumulation) {
-        return new ScanNode(access, (condition, context) -> {
-            Accumulation bound = bindAccumulation(accumulation, context);
-            return new ReadSpec(
-                    access.getTable().id(), condition, bound.filter(), new ReadSpec.Accumulate(bound, null));
-        });
+        return createForSummaries(access, accumulation, null);
     }
 
     static Accumulation bindAccumulation(Accumulation unbound, StatementContext context) {

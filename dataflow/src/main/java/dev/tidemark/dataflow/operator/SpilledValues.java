@@ -39,7 +39,17 @@ final class SpilledValues implements ValueMultiset {
             return multisetCount++;
         }
 
-        private SpillStore openStore() {
+        /** Returns an account for values that are read back into memory. */
+        Execution createMemory() {
+            return execution.createChild(false);
+        }
+
+        /** Returns the key of a multiset that needs no order. */
+        Bytes encodeUnorderedKey(long id) {
+            return KeyCodec.encode(2 * id);
+        }
+
+        SpillStore openStore() {
             if (store == null) {
                 store = execution.createStore();
             }

@@ -12,23 +12,40 @@ import org.jspecify.annotations.Nullable;
 /** The totals of one group of an {@link Accumulator}. */
 final class AccumulatedGroup {
     private static final Object[] NO_VALUES = {};
+    private static final TopValues[] NO_SUMMARIES = {};
 
     private final ExactSum count = new ExactSum();
     private final ExactSum[] sums;
     private final @Nullable Object[] least;
     private final @Nullable Object[] greatest;
 
-    AccumulatedGroup(int sumCount, int extremeCount) {
+    /** These take the place of {@link #least} and {@link #greatest} if the read has a summary. */
+    private final TopValues[] summaries;
+
+    private final int capacity;
+
+    AccumulatedGroup(int sumCount, int extremeCount, ReadSpec.@Nullable Summary summary) {
         sums = new ExactSum[sumCount];
         Arrays.setAll(sums, _ -> new ExactSum());
-        least = extremeCount == 0 ? NO_VALUES : new Object[extremeCount];
-        greatest = extremeCount == 0 ? NO_VALUES : new Object[extremeCount];
+        least = extremeCount == 0 || summary != null ? NO_VALUES : new Object[extremeCount];
+        greatest = least.length == 0 ? NO_VALUES : new Object[extremeCount];
+        summaries = summary == null ? NO_SUMMARIES : new TopValues[extremeCount];
+        capacity = summary == null ? 0 : summary.capacity();
+        if (summary != null) {
+            Arrays.setAll(
+                    summaries, index -> new TopValues(summary.areGreatest().get(index)));
+        }
     }
 
     void add(@Nullable Object[] summands, @Nullable Object[] extremeValues, long diff) {
         count.addInteger(diff);
         for (int index = 0; index < sums.length; index++) {
             sums[index].add(summands[index], diff);
+        }
+        for (int index = 0; index < summaries.length; index++) {
+            if (extremeValues[index] instanceof Object value) {
+                summaries[index].addValue(value, diff, capacity);
+            }
         }
         for (int index = 0; index < least.length; index++) {
             Verify.verify(diff > 0, "retraction from an accumulation of extremes");
@@ -58,10 +75,15 @@ final class AccumulatedGroup {
             output.add(new Update(Row.of(values), 1));
             count.addInteger(-1);
         }
-        @Nullable Object[] values = createRow(key, greatest);
-        int countIndex = key.length + greatest.length;
-        values[countIndex] = count.toValue();
+        @Nullable Object[] extremeValues = summaries.length == 0 ? greatest : new Object[summaries.length];
         boolean zero = count.isZero();
+        for (int index = 0; index < summaries.length; index++) {
+            extremeValues[index] = summaries[index].toRow();
+            zero &= extremeValues[index] == null;
+        }
+        @Nullable Object[] values = createRow(key, extremeValues);
+        int countIndex = key.length + extremeValues.length;
+        values[countIndex] = count.toValue();
         for (int index = 0; index < sums.length; index++) {
             values[countIndex + 1 + index] = sums[index].toValue();
             zero &= sums[index].isZero();
@@ -72,7 +94,11 @@ final class AccumulatedGroup {
     }
 
     private @Nullable Object[] createRow(Object[] key, @Nullable Object[] extremeValues) {
-        @Nullable Object[] values = Arrays.copyOf(key, key.length + extremeValues.length + 1 + sums.length);
+        @Nullable
+        Object[] values =
+                Arrays.copyOf(key, key.length + extremeValues.length + 1 + sums.length + Math.min(1, summaries.length));
+        // A row with summaries ends with their number of copies. In any other, the caller overwrites this.
+        values[values.length - 1] = 1L;
         System.arraycopy(extremeValues, 0, values, key.length, extremeValues.length);
         return values;
     }

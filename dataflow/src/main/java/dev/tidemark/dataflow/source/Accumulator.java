@@ -48,6 +48,7 @@ public final class Accumulator {
     /** Selects the groups of a read of stored rows, or is null for all groups. */
     private final @Nullable RowSelector groupSelector;
 
+    private final ReadSpec.@Nullable Summary summary;
     private final Evaluator[] keys;
     private final Evaluator[] extremes;
     private final Evaluator[] sums;
@@ -80,14 +81,20 @@ public final class Accumulator {
                 reduction.stored() == null ? RowSizeLimit.QUERY : RowSizeLimit.VIEW,
                 reduction.stored() instanceof ReadSpec.StoredAccumulation stored
                         ? RowSelector.compile(stored.condition(), stored.filter())
-                        : null);
+                        : null,
+                reduction.summary());
     }
 
     public Accumulator(Accumulation accumulation, RowSizeLimit limit) {
-        this(accumulation, limit, null);
+        this(accumulation, limit, null, null);
     }
 
-    private Accumulator(Accumulation accumulation, RowSizeLimit limit, @Nullable RowSelector groupSelector) {
+    private Accumulator(
+            Accumulation accumulation,
+            RowSizeLimit limit,
+            @Nullable RowSelector groupSelector,
+            ReadSpec.@Nullable Summary summary) {
+        this.summary = summary;
         this.groupSelector = groupSelector;
         this.limit = limit;
         filter = accumulation.filter() == null ? null : ExpressionCompiler.compile(accumulation.filter());
@@ -221,7 +228,7 @@ public final class Accumulator {
     private AccumulatedGroup getGroup() {
         AccumulatedGroup group = groups.get(keyValues);
         if (group == null) {
-            group = new AccumulatedGroup(sums.length, extremes.length);
+            group = new AccumulatedGroup(sums.length, extremes.length, summary);
             groups.put(keyValues.clone(), group);
             for (Object value : keyValues) {
                 valueBytes += Row.estimateValueBytes(value);

@@ -44,7 +44,7 @@ public record ReadSpec(
     /** Returns whether it only counts the rows of each key of its condition, so that a change of other columns does not affect it. */
     public boolean countsKeys() {
         return filter == null
-                && reduction instanceof Accumulate(Accumulation accumulation, StoredAccumulation stored)
+                && reduction instanceof Accumulate(Accumulation accumulation, StoredAccumulation stored, Summary _)
                 && stored == null
                 && accumulation.filter() == null
                 && accumulation.sums().isEmpty()
@@ -54,6 +54,12 @@ public record ReadSpec(
                                 accumulation.keys(),
                                 key -> key instanceof Expression.Column column ? column.index() : -1)
                         .equals(condition.getColumns());
+    }
+
+    /** Returns whether adding the changes of this read to its result can leave too little of it, so that the reader must read again. */
+    public boolean isTruncated() {
+        return (reduction instanceof TopRows top && !top.isHint())
+                || (reduction instanceof Accumulate accumulate && accumulate.summary() != null);
     }
 
     /** Returns the approximate heap size, for a cache that retains it. Constants and keys can be of any size. */
@@ -83,10 +89,27 @@ public record ReadSpec(
      * Returns additive rows, each with a diff of 1 and possibly several per key.
      *
      * @param stored a maintained copy of {@code accumulation} that replicas may answer from
+     * @param summary if present, the rows can be retracted although {@code accumulation} has extreme keys
      */
     @Tag(0x340A3EBC)
     public record Accumulate(
-            Accumulation accumulation, @Nullable StoredAccumulation stored) implements Reduction {}
+            Accumulation accumulation,
+            @Nullable StoredAccumulation stored,
+            @Since(ClusterVersion.V0_6) @Nullable Summary summary)
+            implements Reduction {
+        public Accumulate(Accumulation accumulation, @Nullable StoredAccumulation stored) {
+            this(accumulation, stored, null);
+        }
+    }
+
+    /**
+     * Replaces each extreme key of an additive row by the {@link TopValues} of its group. A further last sum counts the copies of those, so
+     * that rows with equal keys still add.
+     *
+     * @param capacity the most values of each
+     * @param areGreatest for each extreme key, whether it keeps the greatest values instead of the least
+     */
+    public record Summary(int capacity, List<Boolean> areGreatest) {}
 
     /**
      * States that the rows of the table's local accumulation {@code accumulationId} that satisfy {@code condition} and

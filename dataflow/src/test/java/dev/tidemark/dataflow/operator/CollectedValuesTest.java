@@ -25,7 +25,7 @@ class CollectedValuesTest {
     @Test
     void agreesWithASortedMap() {
         Random random = new Random(1);
-        CollectedValues values = new CollectedValues(new ValueUsage(true, true, true, true, true));
+        CollectedValues values = new CollectedValues(new ValueUsage(true, true, true, true, true), null);
         TreeMap<Object, Long> expected = new TreeMap<>(RowOrder::compareRepresentations);
         try (Execution memory = new Execution(new FakeDatabase(Catalog.INITIAL, 0), true)) {
             for (int step = 1; step <= 20_000; step++) {

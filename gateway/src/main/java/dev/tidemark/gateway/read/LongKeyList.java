@@ -45,14 +45,15 @@ record LongKeyList(ReadSpec spec, KeyCondition.Equal condition) {
         }
         ListRemover remover = new ListRemover(condition);
         ReadSpec.Reduction reduction = spec.reduction();
-        if (reduction instanceof ReadSpec.Accumulate(Accumulation sums, var stored) && stored == null) {
+        if (reduction instanceof ReadSpec.Accumulate(Accumulation sums, var stored, var summary) && stored == null) {
             reduction = new ReadSpec.Accumulate(
                     new Accumulation(
                             remover.removeOptionalLists(sums.filter()),
                             sums.keys(),
                             sums.sums(),
                             sums.extremeKeyCount()),
-                    null);
+                    null,
+                    summary);
         } else if (reduction != null && !(reduction instanceof ReadSpec.Columns)) {
             return null;
         }

@@ -38,8 +38,12 @@ public record BoundWrite(
     }
 
     public StatementPlan.Write createPlan(PlanningContext planning) {
+        return createPlan(new Optimizer(planning));
+    }
+
+    public StatementPlan.Write createPlan(Optimizer optimizer) {
         return new StatementPlan.Write(
-                new Optimizer(planning).createPlan(relation, outputs), tableId, listReturningTypes(), returningOrder);
+                optimizer.createPlan(relation, outputs), tableId, listReturningTypes(), returningOrder);
     }
 
     boolean changesExistingRows() {

@@ -14,6 +14,8 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.optimizer.Statistics;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.Definition;
@@ -241,11 +243,12 @@ public final class DdlPlanner {
                 create.withData() ? List.of(planFill(createContext(editor.buildCatalog()), create)) : List.of());
     }
 
+    /** The plan runs once, so it gets the rewrites of an INSERT. It has no row counts, because each repetition of the step must plan the same write. */
     private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
         return new Binder(context)
                 .bindWrite(new DataStatement.Insert(
                         DataStatement.Target.of(create.name()), List.of(), false, create.query(), null, null))
-                .createPlan(context.getPlanning());
+                .createPlan(new Optimizer(context.getPlanning(), Statistics.create(Map.of(), 0), false));
     }
 
     private DdlStep.Result truncateAndRestart(Catalog catalog, DataStatement.Truncate truncate) {

@@ -71,6 +71,21 @@ public record AggregateLayout(int groupWidth, List<Expression> keys, List<Expres
         return needsAllValues ? 0 : keys.size() - groupWidth;
     }
 
+    /** Returns an equivalent layout in which each {@link Extreme} of a value key has a key of its own. There must be no other value keys. */
+    public AggregateLayout separateExtremes() {
+        List<Expression> newKeys = new ArrayList<>(keys.subList(0, groupWidth));
+        List<Output> newOutputs = new ArrayList<>();
+        for (Output output : outputs) {
+            if (output instanceof Extreme(int keyIndex, boolean greatest) && keyIndex >= groupWidth) {
+                newOutputs.add(new Extreme(newKeys.size(), greatest));
+                newKeys.add(keys.get(keyIndex));
+            } else {
+                newOutputs.add(output);
+            }
+        }
+        return new AggregateLayout(groupWidth, newKeys, sums, newOutputs);
+    }
+
     private Output addCall(AggregateCall call) {
         Expression argument =
                 call.arguments().isEmpty() ? ONE : call.arguments().getFirst();

@@ -3,7 +3,6 @@ package dev.tidemark.systemtests.issues;
 import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +11,6 @@ import dev.tidemark.gateway.WireClient;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -100,23 +97,6 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void workersReduceTheGroupedMaximumOfAWrite() throws Exception {
-        executeAll(client, "CREATE TABLE peaks (sensor_id int, peak bigint)");
-
-        String plan = listRows(
-                        client, "EXPLAIN ANALYZE INSERT INTO peaks SELECT sensor_id, max(id) FROM readings GROUP BY 1")
-                .toString();
-
-        Matcher scan = Pattern.compile("(?i)scan on readings .*?rows=(\\d+)").matcher(plan);
-        assertThat(scan.find()).as(plan).isTrue();
-        expectFailure(
-                "K554",
-                () -> assertThat(Long.parseLong(scan.group(1)))
-                        .as("rows that the workers returned")
-                        .isLessThan(ROW_COUNT / 4));
-    }
-
-    @Test
     void validationOfAForeignKeyIgnoresUpdatesOfOtherColumns() throws Exception {
         int parentCount = 20_000;
         executeAll(
@@ -138,13 +118,5 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
                 () -> assertThat(updateCount)
                         .as("updates that COMMIT caught up on")
                         .isLessThan(parentCount / 2));
-    }
-
-    /** Each partition has 1.3 MB. */
-    @Test
-    void smallWindowPartitionsSpill() throws Exception {
-        expectFailure("K559", () -> assertSuccess(client, """
-                SELECT count(next_text) FROM (
-                  SELECT lead(repeat(md5(id::text), 200)) OVER (PARTITION BY sensor_id ORDER BY id) AS next_text FROM readings) texts"""));
     }
 }

@@ -49,7 +49,12 @@ final class IndexCountReader {
     /** Returns null if the read of {@code page} needs each row. */
     static @Nullable IndexCountReader tryCreate(StoredTable table, ReadPath path, Page page) {
         ReadSpec spec = page.getRequest().spec();
-        if (!(spec.reduction() instanceof ReadSpec.Accumulate(Accumulation accumulation, ReadSpec.StoredAccumulation _))
+        if (!(spec.reduction()
+                        instanceof
+                        ReadSpec.Accumulate(
+                                Accumulation accumulation,
+                                ReadSpec.StoredAccumulation _,
+                                ReadSpec.Summary _))
                 || !(path.source() instanceof SecondaryIndex index)
                 || index.computedKeys() != null
                 || !path.coversCondition()
