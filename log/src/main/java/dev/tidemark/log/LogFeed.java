@@ -9,8 +9,11 @@ public interface LogFeed {
     /**
      * Starts a cursor whose first entry has a {@code previousTimestamp} of {@code afterTimestamp}, which is 0 or the
      * last timestamp of an entry. Every entry is delivered, with only the sections of {@code partitions}.
+     *
+     * @param overrideTerm the {@link LogStateMachine#getOverrideTerm} of the entries up to {@code afterTimestamp}, or a later one if they
+     *     are known to have survived. It distinguishes them from entries that have reused their timestamps after an override.
      */
-    Cursor openCursor(long afterTimestamp, Set<Integer> partitions);
+    Cursor openCursor(long afterTimestamp, long overrideTerm, Set<Integer> partitions);
 
     /** A position in the log, used by one thread at a time. It prefetches a bounded number of bytes. */
     interface Cursor extends AutoCloseable {
@@ -19,6 +22,9 @@ public interface LogFeed {
 
         /** Returns whether the log is known to continue the timestamp at which this cursor was opened. */
         boolean isStartVerified();
+
+        /** Returns at least the override term with which this cursor was opened, and that of each entry that it has delivered. */
+        long getOverrideTerm();
 
         @Override
         void close();

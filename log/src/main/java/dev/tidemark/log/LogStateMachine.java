@@ -11,6 +11,11 @@ public interface LogStateMachine {
 
     void restoreSnapshot(Bytes snapshot);
 
+    /** Returns the term of the last override that the applied entries have recorded, or 0. */
+    default long getOverrideTerm() {
+        return 0;
+    }
+
     /** Precedes {@link #startLeading} if the next entry will be the first after an override, which may have lost others after {@code lastTimestamp}. */
     default void recordOverride(long lastTimestamp) {}
 

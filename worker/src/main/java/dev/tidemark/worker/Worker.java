@@ -12,6 +12,7 @@ import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.FailStop;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.log.LogFeed;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import dev.tidemark.worker.partition.BackgroundPools;
@@ -42,10 +43,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -84,6 +87,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     private volatile long reconciledVersion;
 
     private final LogTimestamps logTimestamps = new LogTimestamps();
+
+    /** A replica with a lower term may hold lost entries with the timestamps that gateways now read. */
+    private final AtomicLong requiredOverrideTerm = new AtomicLong();
 
     private Worker(
             WorkerOptions options, Transport transport, LogFeed feed, MeterRegistry meters, boolean isDirectoryVerified)
@@ -135,6 +141,10 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);
         transport.register(StorageProtocol.GET_REPORT, _ -> worker.reads.reportStorage());
         transport.register(WorkerProtocol.READ_CHANGES, worker.reads::readChanges);
+        transport.register(WorkerProtocol.REQUIRE_OVERRIDE, request -> {
+            worker.requiredOverrideTerm.accumulateAndGet(request.overrideTerm(), Math::max);
+            return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
         worker.registerGauges(meters);
         worker.maintenance.scheduleWithFixedDelay(
                 worker::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -192,6 +202,14 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 .toList();
     }
 
+    /** Returns the newest timestamp that a replica has applied, even if it is not open. It reads the manifests. */
+    public long readNewestTimestamp() throws IOException {
+        long timestamp = listOpenReplicas().stream()
+                .mapToLong(PartitionReplica::getAppliedTimestamp)
+                .reduce(0, Math::max);
+        return Math.max(timestamp, ReplicaSupervisor.readNewestTimestamp(context.directory()));
+    }
+
     /** Returns the topology that the directory held when this worker opened it. */
     public Topology getInitialTopology() {
         return initialTopology;
@@ -214,7 +232,8 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     @Override
     public @Nullable PartitionReplica findServingReplica(int partition) {
         ReplicaSupervisor supervisor = supervisors.get(partition);
-        return supervisor == null ? null : supervisor.findServingReplica();
+        PartitionReplica replica = supervisor == null ? null : supervisor.findServingReplica();
+        return replica == null || replica.getOverrideTerm() < requiredOverrideTerm.get() ? null : replica;
     }
 
     @Override

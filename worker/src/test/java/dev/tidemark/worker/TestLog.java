@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.EncodedChanges;
 import dev.tidemark.commit.format.ChunkReference;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowReference;
@@ -34,6 +35,8 @@ public final class TestLog implements LogFeed {
     private long lastTimestamp;
     private long nextTimestamp = 1;
     private long truncatedTimestamp;
+    private volatile long overrideTimestamp;
+    private volatile long lastOverrideTerm;
     private volatile boolean isSilent;
 
     public TestLog(int partitionCount) {
@@ -105,6 +108,14 @@ public final class TestLog implements LogFeed {
         return lastTimestamp;
     }
 
+    /** Appends the first entry after an override. */
+    public synchronized void appendOverride(long overrideTerm) {
+        overrideTimestamp = lastTimestamp;
+        lastOverrideTerm = overrideTerm;
+        appendEntry(new ControlRecord.RetentionAdvanced(
+                0, 0, 0, 0, new LostRange(lastTimestamp, nextTimestamp, overrideTerm)));
+    }
+
     /** While the log is silent, its cursors deliver nothing, as without a leader. */
     public void setSilent(boolean newIsSilent) {
         isSilent = newIsSilent;
@@ -141,7 +152,7 @@ public final class TestLog implements LogFeed {
     }
 
     @Override
-    public Cursor openCursor(long afterTimestamp, Set<Integer> partitions) {
+    public Cursor openCursor(long afterTimestamp, long overrideTerm, Set<Integer> partitions) {
         return new Cursor() {
             private long position = afterTimestamp;
 
@@ -169,6 +180,11 @@ public final class TestLog implements LogFeed {
             @Override
             public boolean isStartVerified() {
                 return !isSilent;
+            }
+
+            @Override
+            public long getOverrideTerm() {
+                return position > overrideTimestamp ? Math.max(overrideTerm, lastOverrideTerm) : overrideTerm;
             }
 
             @Override

@@ -105,6 +105,25 @@ class WorkerRecoveryTest {
     }
 
     @Test
+    void replicaServesAfterARequiredOverrideOnlyOnceItHasAppliedIt() throws IOException {
+        client.call(getAddress(1), WorkerProtocol.REQUIRE_OVERRIDE, new WorkerProtocol.RequireOverride(7), 30_000)
+                .join();
+        assertThat(tryReadAll(1, new ArrayList<>())).isFalse();
+
+        log.appendOverride(7);
+        assertItems(1, ROW_COUNT);
+
+        workers.remove(1).close();
+        network.stopNode(getAddress(1));
+        startWorker(1);
+        assertThat(workers.get(1).readNewestTimestamp()).isEqualTo(log.getLastTimestamp());
+        client.call(getAddress(1), WorkerProtocol.REQUIRE_OVERRIDE, new WorkerProtocol.RequireOverride(7), 30_000)
+                .join();
+        log.appendEntry();
+        assertItems(1, ROW_COUNT);
+    }
+
+    @Test
     void readOfTimestampThatIsNeverAppliedIsRefused() {
         assertThat(sendRead(1, KeyCondition.ALL, getStartCursors(), log.getNextTimestamp())
                         .join())

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param advisoryLocks by session id, the last record of each session that holds any
  * @param feed null while there is no slot
  * @param discardedCounters stands for the entries that were removed from {@code sequences}; null while there are none
- * @param lostRange what overrides have discarded after {@code since}, if anything
+ * @param lostRange what the last override has discarded, and earlier ones after {@code since}
  */
 public record ClusterState(
         long lastTimestamp,
@@ -167,6 +167,11 @@ public record ClusterState(
         return Objects.requireNonNullElse(discardedCounters, DiscardedCounters.NONE);
     }
 
+    /** Returns the term of the last override, or 0. */
+    public long getOverrideTerm() {
+        return lostRange == null ? 0 : lostRange.overrideTerm();
+    }
+
     public OutcomeHorizon getOutcomeHorizon() {
         return new OutcomeHorizon(
                 purgeTimestamp,
@@ -245,7 +250,9 @@ public record ClusterState(
                     purgeTimestamp = Math.max(purgeTimestamp, retention.purgeTimestamp());
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
-                    lostRange = retention.lostRange() instanceof LostRange lost ? lost.extendTo(lostRange) : lostRange;
+                    lostRange = retention.lostRange() instanceof LostRange lost
+                            ? lost.extendTo(lostRange, since)
+                            : lostRange;
                 }
                 case ControlRecord.BackupRestored(long restoredTimestamp, long gapTimestamp) -> {
                     outcomeGapTimestamp = Math.max(outcomeGapTimestamp, gapTimestamp);
@@ -320,7 +327,7 @@ public record ClusterState(
                     advisoryLocks,
                     feed.slots().isEmpty() ? null : feed,
                     discardedCounters.equals(DiscardedCounters.NONE) ? null : discardedCounters,
-                    lostRange != null && lostRange.beforeTimestamp() > since ? lostRange : null);
+                    lostRange);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.List;
@@ -49,7 +50,14 @@ public final class WorkerProtocol {
     public static final Endpoint<ReadChanges, ReadResponse> READ_CHANGES =
             Endpoint.of("worker.read-changes", Lane.BULK, ReadChanges.class, ReadResponse.class);
 
+    /** Makes the worker refuse reads from each replica that has not applied the first entry after an override. */
+    public static final Endpoint<RequireOverride, Empty> REQUIRE_OVERRIDE =
+            Endpoint.of("worker.require-override", Lane.INTERACTIVE, RequireOverride.class, Empty.class);
+
     private WorkerProtocol() {}
+
+    /** The request of {@link #REQUIRE_OVERRIDE}. */
+    public record RequireOverride(long overrideTerm) {}
 
     /**
      * Reads one page. The worker waits until the partitions have applied {@code timestamp}, and bounds the bytes and the

@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +77,24 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     /** The end of the log that survived an override, or -1. */
     private volatile long overriddenTimestamp = -1;
 
+    /** The highest timestamp that the lost entries are known to have used. */
+    private volatile long lostTimestamp;
+
+    /** Completes when this leader may append the first entry after an override. Guarded by this object. */
+    private @Nullable CompletableFuture<Long> lostTimestampSearch;
+
+    private final Function<ClusterState, CompletableFuture<Long>> lostTimestampSource;
+
     /** One sequencer, from its start until leadership ends or one of its entries fails. */
     private record Epoch(long term, Sequencer sequencer, AppendWindow window, AtomicBoolean failed, WriteRing writes) {}
 
-    public SequencerService(SequencerOptions options, Transport transport, MeterRegistry registry) {
+    /** @param lostTimestampSource finds the highest timestamp that any node has seen after the state that survived an override. It must not block or fail. */
+    public SequencerService(
+            SequencerOptions options,
+            Transport transport,
+            MeterRegistry registry,
+            Function<ClusterState, CompletableFuture<Long>> lostTimestampSource) {
+        this.lostTimestampSource = lostTimestampSource;
         this.options = options;
         shardThreads = options.shardCount() == 1 ? null : new ShardThreads(options.shardCount(), registry);
         this.transport = transport;
@@ -160,24 +175,49 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
     }
 
     @Override
+    public long getOverrideTerm() {
+        return getState().getOverrideTerm();
+    }
+
+    @Override
     public void recordOverride(long lastTimestamp) {
         overriddenTimestamp = lastTimestamp;
     }
 
     @Override
-    public void startLeading(long term, long lastTimestamp) {
+    public synchronized void startLeading(long term, long lastTimestamp) {
         Verify.verify(
                 lastTimestamp == getState().lastTimestamp(),
                 "leading from timestamp %s with state at %s",
                 lastTimestamp,
                 getState().lastTimestamp());
+        if (lastTimestamp != overriddenTimestamp || !getState().catalog().hasReached(ClusterVersion.V0_6)) {
+            startServing(term);
+            return;
+        }
+        // Neither the surviving log nor this clock bounds the lost timestamps. The controller waits too, because it
+        // would trust lost checkpoints.
+        CompletableFuture<Long> search = lostTimestampSource.apply(getState());
+        lostTimestampSearch = search;
+        search.thenAccept(timestamp -> finishSearch(search, term, timestamp));
+    }
+
+    private synchronized void finishSearch(CompletableFuture<Long> search, long term, long timestamp) {
+        if (search == lostTimestampSearch) {
+            lostTimestamp = Math.max(lostTimestamp, timestamp);
+            startServing(term);
+        }
+    }
+
+    private void startServing(long term) {
         leadingTerm = term;
         sequences = new SequenceAllocator(this::submitRequest, SequencerClock.SYSTEM);
         LockSupport.unpark(thread);
     }
 
     @Override
-    public void stopLeading() {
+    public synchronized void stopLeading() {
+        lostTimestampSearch = null;
         leadingTerm = NOT_LEADING;
         if (sequences instanceof SequenceAllocator allocator) {
             allocator.close();
@@ -260,7 +300,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 if (term == NOT_LEADING) {
                     warmUp.orderPendingSample(getState());
                 } else {
-                    usedTimestamp = runEpoch(term, usedTimestamp, resources);
+                    usedTimestamp = runEpoch(term, Math.max(usedTimestamp, lostTimestamp), resources);
                     resources = null;
                 }
                 LockSupport.parkNanos(IDLE_PARK_NANOS);
@@ -286,7 +326,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
             long nowMicros = Math.max(start.lastTimestamp(), SequencerClock.SYSTEM.getWallMicros());
             long expiryTimestamp = start.getOutcomeHorizon().computeExpiryAfterOverride(nowMicros);
             LostRange lostRange = start.catalog().hasReached(ClusterVersion.V0_6)
-                    ? new LostRange(start.lastTimestamp(), nowMicros)
+                    ? new LostRange(start.lastTimestamp(), Math.max(nowMicros, usedTimestamp + 1), term)
                     : null;
             sequencer.submitRequest(
                     new SequencerRequest.Propose(

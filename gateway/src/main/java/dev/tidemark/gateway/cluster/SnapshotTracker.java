@@ -96,6 +96,11 @@ public final class SnapshotTracker implements AutoCloseable {
         }
     }
 
+    /** Returns the term of the last override before any snapshot that this tracker has returned, or 0. */
+    public long getOverrideTerm() {
+        return lostRange instanceof LostRange lost ? lost.overrideTerm() : 0;
+    }
+
     /** Waits until each gateway knows what has committed so far, or must ask the leader. The clocks' rates may differ by a tenth. */
     public void awaitLeaseExpiry() {
         platform.sleep(LEASE_NANOS + LEASE_NANOS / 10, new Cancellation());

@@ -17,7 +17,8 @@ public record WorkerClient(
         ReadCaches caches,
         int maxSentKeyCount) {
     public static WorkerClient create(
-            int nodeId, ClusterClient cluster, Transport transport, ReadCaches caches, int maxSentKeyCount) {
+            int nodeId, ClusterClient cluster, Transport network, ReadCaches caches, int maxSentKeyCount) {
+        Transport transport = new OverrideFence(network, cluster.snapshots()::getOverrideTerm);
         ReplicaChooser chooser = new ReplicaChooser(nodeId, cluster.platform());
         return new WorkerClient(
                 cluster,

@@ -13,10 +13,7 @@ import dev.tidemark.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -52,8 +49,7 @@ public final class FeedServer implements AutoCloseable {
             READER_THREAD_COUNT,
             Thread.ofPlatform().name("log-feed-", 0).daemon().factory());
     private final List<Poll> parkedPolls = new ArrayList<>();
-    /** By the last timestamp of the first entry after each override that this process has applied. */
-    private final ConcurrentNavigableMap<Long, LogFeed.Batch.Diverged> divergences = new ConcurrentSkipListMap<>();
+    private final OverrideHistory overrides = new OverrideHistory();
 
     private volatile AcceptedEntries acceptedEntries;
     private volatile long lastPollNanos = System.nanoTime() - RECENT_POLL_NANOS;
@@ -71,13 +67,14 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Adds the next accepted entry. Only the state machine thread may call this. */
-    public void addEntry(StoredEntry entry, long lastTimestamp) {
+    public void addEntry(StoredEntry entry, long lastTimestamp, long overrideTerm) {
+        overrides.recordTerm(lastTimestamp, overrideTerm);
         acceptedEntries.addEntry(entry, lastTimestamp);
     }
 
     /** Notes that the entry ending at {@code nextTimestamp} is the first after an override. It must not have been added yet. */
     public void markOverride(LogFeed.Batch.Diverged divergence, long nextTimestamp) {
-        divergences.put(nextTimestamp, divergence);
+        overrides.recordDivergence(divergence, nextTimestamp);
     }
 
     /** Notes that a snapshot was captured after the last added entry. Only the state machine thread may call this. */
@@ -86,7 +83,8 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Continues after {@code snapshot}. Only the state machine thread may call this. */
-    public void restoreSnapshot(LogSnapshot snapshot) {
+    public void restoreSnapshot(LogSnapshot snapshot, long overrideTerm) {
+        overrides.recordTerm(snapshot.lastTimestamp(), overrideTerm);
         acceptedEntries =
                 new AcceptedEntries(log, maxCacheBytes, snapshot.lastEntry().index(), snapshot.lastTimestamp());
         releasePolls();
@@ -95,7 +93,8 @@ public final class FeedServer implements AutoCloseable {
     /** Answers the parked polls for which entries have been added. */
     public void releasePolls() {
         long lastTimestamp = acceptedEntries.getLastTimestamp();
-        List<Poll> polls = removePolls(poll -> poll.request().afterTimestamp() < lastTimestamp);
+        List<Poll> polls =
+                removePolls(poll -> poll.request().afterTimestamp() < lastTimestamp || findRefusal(poll) != null);
         boolean isLeader = localAddress.equals(leader.get());
         for (int index = 0; index < polls.size(); index++) {
             servePoll(polls.get(index), false, isLeader && index >= MAX_LEADER_CURSOR_COUNT);
@@ -128,7 +127,7 @@ public final class FeedServer implements AutoCloseable {
         lastPollNanos = poll.startNanos();
         poll.response().whenComplete((response, failure) -> pollPermits.release());
         synchronized (parkedPolls) {
-            if (request.afterTimestamp() >= acceptedEntries.getLastTimestamp()) {
+            if (request.afterTimestamp() >= acceptedEntries.getLastTimestamp() && findRefusal(poll) == null) {
                 parkedPolls.add(poll);
                 return poll.response();
             }
@@ -138,19 +137,34 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private void servePoll(Poll poll, boolean mayBlock, boolean isOverloaded) {
-        long afterTimestamp = poll.request().afterTimestamp();
-        Map.Entry<Long, LogFeed.Batch.Diverged> override = divergences.higherEntry(afterTimestamp);
-        if (override != null && override.getValue().lastTimestamp() < afterTimestamp) {
-            poll.response().complete(new FeedResponse(List.of(), 0, false, leader.get(), false, override.getValue()));
-            return;
-        }
         try {
             if (mayBlock) {
                 responseBudget.awaitCapacity();
             }
-            switch (acceptedEntries.readEntries(poll.request(), mayBlock)) {
+            AcceptedEntries.Read read = acceptedEntries.readEntries(poll.request(), mayBlock);
+            // This follows the read, so that it knows the override of each entry that was read.
+            if (findRefusal(poll) instanceof LogFeed.Batch refusal) {
+                LogFeed.Batch.Diverged divergence =
+                        refusal instanceof LogFeed.Batch.Diverged diverged ? diverged : null;
+                poll.response()
+                        .complete(
+                                new FeedResponse(List.of(), 0, divergence == null, leader.get(), false, divergence, 0));
+                return;
+            }
+            switch (read) {
                 case AcceptedEntries.Read.Found(List<LogEntry> entries, long nextIndex) ->
-                    poll.response().complete(new FeedResponse(entries, nextIndex, false, leader.get(), isOverloaded));
+                    poll.response()
+                            .complete(new FeedResponse(
+                                    entries,
+                                    nextIndex,
+                                    false,
+                                    leader.get(),
+                                    isOverloaded,
+                                    null,
+                                    entries.isEmpty()
+                                            ? 0
+                                            : overrides.getTerm(
+                                                    entries.getLast().lastTimestamp())));
                 case AcceptedEntries.Read.Truncated() ->
                     poll.response().complete(new FeedResponse(List.of(), 0, true, leader.get(), false));
                 case AcceptedEntries.Read.WouldBlock() -> readers.execute(() -> servePoll(poll, true, isOverloaded));
@@ -158,6 +172,11 @@ public final class FeedServer implements AutoCloseable {
         } catch (RuntimeException | InterruptedException failure) {
             poll.response().completeExceptionally(failure);
         }
+    }
+
+    private LogFeed.@Nullable Batch findRefusal(Poll poll) {
+        return overrides.findRefusal(
+                poll.request().afterTimestamp(), poll.request().overrideTerm());
     }
 
     private List<Poll> removePolls(Predicate<Poll> filter) {

@@ -58,7 +58,7 @@ final class RemoteCursor implements LogFeed.Cursor {
     private final Set<NodeAddress> truncatedReplicas = new HashSet<>();
     private List<LogEntry> prefetchedEntries = new ArrayList<>();
     private long prefetchedBytes;
-    private FeedRequest position;
+    private volatile FeedRequest position;
     private @Nullable NodeAddress source;
     private long waitStartNanos = System.nanoTime();
     private long hedgeDelayNanos = HEDGE_DELAY_NANOS;
@@ -113,6 +113,11 @@ final class RemoteCursor implements LogFeed.Cursor {
     @Override
     public boolean isStartVerified() {
         return hasReceivedEntry;
+    }
+
+    @Override
+    public long getOverrideTerm() {
+        return position.overrideTerm();
     }
 
     @Override
@@ -271,7 +276,10 @@ final class RemoteCursor implements LogFeed.Cursor {
             prefetchedBytes += EntryFormat.getEncodedBytes(entry) + ENTRY_OVERHEAD_BYTES;
         }
         position = new FeedRequest(
-                response.entries().getLast().lastTimestamp(), response.nextIndex(), position.partitions());
+                response.entries().getLast().lastTimestamp(),
+                response.nextIndex(),
+                position.partitions(),
+                Math.max(position.overrideTerm(), response.overrideTerm()));
         waitStartNanos = System.nanoTime();
         truncatedReplicas.clear();
         hasReceivedEntry = true;

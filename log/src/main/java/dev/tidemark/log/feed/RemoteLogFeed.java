@@ -41,14 +41,14 @@ public final class RemoteLogFeed implements LogFeed {
     }
 
     @Override
-    public Cursor openCursor(long afterTimestamp, Set<Integer> partitions) {
+    public Cursor openCursor(long afterTimestamp, long overrideTerm, Set<Integer> partitions) {
         BitSet partitionBits = new BitSet();
         partitions.forEach(partitionBits::set);
         RemoteCursor cursor = new RemoteCursor(
                 transport,
                 replicas,
                 new SourceSelector(transport.getLocalAddress(), followerRotation, sharesZone),
-                new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray())));
+                new FeedRequest(afterTimestamp, 0, Bytes.wrap(partitionBits.toByteArray()), overrideTerm));
         cursor.runTick();
         return cursor;
     }

@@ -106,6 +106,11 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure completion) {
+        if (OverrideTerms.spansOverride(lastTerm, writer.getCurrentMeta().getLastIncludedTerm())) {
+            // A replica that started from this snapshot would not recognize the first entry after the override.
+            completion.run(new Status(RaftError.ECANCELED, "no entry follows the override yet"));
+            return;
+        }
         runOrHalt(() -> {
             ((RaftSnapshotWriter) writer).setState(lastTimestamp, stateMachine.saveSnapshot());
             feed.markSnapshot();
@@ -120,7 +125,7 @@ final class RaftStateMachine extends StateMachineAdapter {
             stateMachine.restoreSnapshot(snapshot.state());
             lastTimestamp = snapshot.lastTimestamp();
             lastTerm = snapshot.lastEntry().term();
-            feed.restoreSnapshot(snapshot);
+            feed.restoreSnapshot(snapshot, stateMachine.getOverrideTerm());
         });
         return true;
     }
@@ -197,7 +202,7 @@ final class RaftStateMachine extends StateMachineAdapter {
         lastTerm = stored.term();
         stateMachine.apply(entry.lastTimestamp(), entry.control());
         lastTimestamp = entry.lastTimestamp();
-        feed.addEntry(stored, entry.lastTimestamp());
+        feed.addEntry(stored, entry.lastTimestamp(), stateMachine.getOverrideTerm());
         return true;
     }
 

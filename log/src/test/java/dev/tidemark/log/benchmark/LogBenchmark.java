@@ -81,7 +81,7 @@ final class LogBenchmark implements AutoCloseable {
         awaitLeader();
         for (int partition = 0; partition < BenchmarkReplica.PARTITION_COUNT; partition++) {
             LogFeed.Cursor cursor =
-                    new RemoteLogFeed(transport, () -> replicas, partition).openCursor(0, Set.of(partition));
+                    new RemoteLogFeed(transport, () -> replicas, partition).openCursor(0, 0, Set.of(partition));
             Thread.ofPlatform().daemon().start(() -> followLog(cursor));
         }
         runLoad("warm-up", new Writer(1024, UNPACED, 16));

@@ -25,7 +25,7 @@ class RemoteCursorTest {
     @Timeout(60)
     void repeatsAPollOnlyAfterAPingHasOvertakenIt() throws InterruptedException {
         SilentTransport transport = new SilentTransport();
-        try (LogFeed.Cursor _ = new RemoteLogFeed(transport, () -> List.of(REPLICA), 0).openCursor(0, Set.of(0))) {
+        try (LogFeed.Cursor _ = new RemoteLogFeed(transport, () -> List.of(REPLICA), 0).openCursor(0, 0, Set.of(0))) {
             assertThat(transport.calls.take().endpoint()).isEqualTo(FeedRequest.ENDPOINT);
             assertThat(transport.calls.take().endpoint()).isEqualTo(FeedRequest.PING);
             PendingCall secondPing = transport.calls.take();

@@ -193,7 +193,7 @@ class LogFaultTest {
 
     private void runFollower(LogCluster cluster) {
         try (LogFeed.Cursor cursor =
-                new RemoteLogFeed(cluster.startClient(), cluster::getAddresses, 0).openCursor(0, Set.of(1))) {
+                new RemoteLogFeed(cluster.startClient(), cluster::getAddresses, 0).openCursor(0, 0, Set.of(1))) {
             while (isFollowing && cursor.poll(20) instanceof LogFeed.Batch.Entries(List<LogEntry> entries)) {
                 for (LogEntry entry : entries) {
                     if (entry.previousTimestamp() != lastDeliveredTimestamp.getAndSet(entry.lastTimestamp())) {

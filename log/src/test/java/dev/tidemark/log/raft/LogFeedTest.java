@@ -25,7 +25,7 @@ class LogFeedTest {
     @Test
     void deliversAcceptedEntriesWithTheRequestedSectionsAcrossFailover() throws InterruptedException {
         try (LogCluster cluster = new LogCluster(directory, 3).startAll();
-                LogFeed.Cursor cursor = createFeed(cluster).openCursor(0, Set.of(0, 2))) {
+                LogFeed.Cursor cursor = createFeed(cluster).openCursor(0, 0, Set.of(0, 2))) {
             List<LogEntry> entries = new ArrayList<>(cluster.commitEntries(50, 100));
             LogCluster.Replica leader = cluster.awaitConvergence();
             leader.appendEntry(LogCluster.createEntry(0, 100)).join();
@@ -63,7 +63,7 @@ class LogFeedTest {
 
             for (int start : List.of(0, 17, 30, 45)) {
                 try (LogFeed.Cursor cursor =
-                        createFeed(cluster).openCursor(entries.get(start).previousTimestamp(), ALL_PARTITIONS)) {
+                        createFeed(cluster).openCursor(entries.get(start).previousTimestamp(), 0, ALL_PARTITIONS)) {
                     List<LogEntry> expected = entries.subList(start, entries.size());
                     assertThat(readEntries(cursor, expected.size()).equals(expected))
                             .as("the entries from index %s are equal", start)
@@ -95,10 +95,10 @@ class LogFeedTest {
             assertThat(restored.getRestoreCount()).isOne();
             assertThat(restored.getTimestamps()).isEqualTo(leader.stateMachine().getTimestamps());
             LogFeed wipedFeed = new RemoteLogFeed(cluster.startClient(), () -> List.of(wiped), 0);
-            try (LogFeed.Cursor cursor = wipedFeed.openCursor(limit.get(), ALL_PARTITIONS)) {
+            try (LogFeed.Cursor cursor = wipedFeed.openCursor(limit.get(), 0, ALL_PARTITIONS)) {
                 assertThat(readEntries(cursor, retained.size())).isEqualTo(retained);
             }
-            try (LogFeed.Cursor cursor = createFeed(cluster).openCursor(0, ALL_PARTITIONS)) {
+            try (LogFeed.Cursor cursor = createFeed(cluster).openCursor(0, 0, ALL_PARTITIONS)) {
                 assertThat(cursor.poll(LogCluster.TIMEOUT_MILLIS)).isEqualTo(new LogFeed.Batch.Truncated());
             }
 

@@ -117,6 +117,12 @@ public final class Archiver implements AutoCloseable {
                 : progress.getStatus();
     }
 
+    /** Returns the end of the newest segment in the store, or 0 if that is before {@code minTimestamp}. */
+    public long readNewestTimestamp(long minTimestamp) throws IOException {
+        List<LogSegments.SegmentName> names = new LogSegments(store, log.getLogId()).listSegments(minTimestamp);
+        return names.isEmpty() ? 0 : names.getLast().lastTimestamp();
+    }
+
     /** Waits briefly for the last segment. */
     @Override
     public void close() {

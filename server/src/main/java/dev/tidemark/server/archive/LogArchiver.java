@@ -1,6 +1,7 @@
 package dev.tidemark.server.archive;
 
 import dev.tidemark.commit.cluster.ClusterState;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.LogFeed;
 import dev.tidemark.server.support.Timestamps;
@@ -42,6 +43,9 @@ final class LogArchiver implements AutoCloseable {
     /** The end of the last entry that the cursor has delivered, or its start. */
     private long position;
 
+    /** The override term of the entries that may be written. */
+    private long overrideTerm;
+
     private @Nullable Long truncatedSinceNanos;
 
     /** The newest segment that this archiver has found or written. */
@@ -66,16 +70,24 @@ final class LogArchiver implements AutoCloseable {
         this.listener = listener;
         // The first segment is due at once, which shows early whether the store accepts writes.
         lastWriteNanos = nanoClock.getAsLong() - SEGMENT_INTERVAL_NANOS;
+        ClusterState current = state.get();
+        admitOverride(current);
         previousSegment = segments.findLastSegment(expectedTimestamp);
-        position = previousSegment != null
-                ? previousSegment.lastTimestamp()
-                : state.get().lastTimestamp();
+        position = previousSegment != null ? previousSegment.lastTimestamp() : current.lastTimestamp();
         cursor = openCursor();
     }
 
     /** Waits briefly for entries, and writes the segments that are due. Returns false if the caller should pause before the next call. */
     boolean copyEntries() throws IOException, InterruptedException {
+        ClusterState current = state.get();
+        if (current.getOverrideTerm() > overrideTerm) {
+            writePendingEntries();
+            admitOverride(current);
+            moveCursor(position);
+        }
         switch (cursor.poll(POLL_TIMEOUT_MILLIS)) {
+            // This replica has yet to apply the override.
+            case LogFeed.Batch.Entries _ when cursor.getOverrideTerm() > overrideTerm -> moveCursor(position);
             case LogFeed.Batch.Entries(List<LogEntry> entries) -> {
                 for (LogEntry entry : entries) {
                     addEntry(entry);
@@ -100,7 +112,7 @@ final class LogArchiver implements AutoCloseable {
                             "the archive has a gap, because the log has discarded the entries after {}; later times can be restored once a new base backup is complete",
                             Timestamps.formatTimestamp(position));
                     truncatedSinceNanos = null;
-                    moveCursor(state.get().lastTimestamp());
+                    moveCursor(current.lastTimestamp());
                 }
             }
         }
@@ -127,6 +139,13 @@ final class LogArchiver implements AutoCloseable {
         cursor.close();
     }
 
+    private void admitOverride(ClusterState current) throws IOException {
+        if (current.lostRange() instanceof LostRange lostRange) {
+            segments.admitOverride(lostRange);
+            overrideTerm = lostRange.overrideTerm();
+        }
+    }
+
     private void addEntry(LogEntry entry) throws IOException {
         truncatedSinceNanos = null;
         position = entry.lastTimestamp();
@@ -151,6 +170,7 @@ final class LogArchiver implements AutoCloseable {
     private LogFeed.Cursor openCursor() {
         return feed.openCursor(
                 position,
+                overrideTerm,
                 IntStream.range(0, state.get().topology().getPartitionCount())
                         .boxed()
                         .collect(Collectors.toSet()));

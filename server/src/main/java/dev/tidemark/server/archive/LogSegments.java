@@ -1,5 +1,6 @@
 package dev.tidemark.server.archive;
 
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.core.codec.Codec;
 import dev.tidemark.log.LogEntry;
 import java.io.IOException;
@@ -70,6 +71,22 @@ record LogSegments(ObjectStore store, String logId) {
             }
         }
         return expectedTimestamp == 0 ? null : findLastSegment(0);
+    }
+
+    /**
+     * Must precede the first segment with an entry after the override of {@code lostRange}. It fails if the store has lost entries beyond that
+     * range, which happens only if the store did not answer during the override, because no chain could tell them from the new ones.
+     */
+    void admitOverride(LostRange lostRange) throws IOException {
+        String markerKey = logId + "/overrides/" + lostRange.overrideTerm();
+        if (store.hasObject(markerKey)) {
+            return;
+        }
+        if (!listSegments(lostRange.beforeTimestamp()).isEmpty()) {
+            throw new IOException(
+                    "it holds commits that force-rejoin has discarded, and the log has reused their timestamps; keep it for earlier times, and set 'archive' to a new location");
+        }
+        store.writeObject(markerKey, new byte[0]);
     }
 
     /** Deletes the segments that end before {@code timestamp}, oldest first, and what interrupted writes have left of them. */

@@ -31,6 +31,8 @@ final class ControllerLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
     private static final long CALL_TIMEOUT_MILLIS = 1_000;
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_HEARTBEAT_LAG_MICROS =
+            TimeUnit.MILLISECONDS.toMicros(Heartbeat.INTERVAL_MILLIS + CALL_TIMEOUT_MILLIS);
 
     private final NodeConfig config;
     private final Transport transport;
@@ -47,6 +49,7 @@ final class ControllerLink {
     private volatile FaultTolerance tolerance = FaultTolerance.NONE;
     private volatile boolean isLogReplica;
     private volatile long lastTimestamp;
+    private volatile long maxTimestamp;
     private volatile long lastResponseNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
     private volatile String lastFailure = "no log leader has answered yet";
 
@@ -97,6 +100,11 @@ final class ControllerLink {
         return lastTimestamp;
     }
 
+    /** Returns about the highest timestamp that this node's clients can have seen, which an override may have lost, or 0. */
+    long getMaxTimestamp() {
+        return maxTimestamp;
+    }
+
     /** Returns what the controller last answered, or no tolerance if it has stopped answering. */
     FaultTolerance getTolerance() {
         return System.nanoTime() - lastResponseNanos < CONTACT_TIMEOUT_NANOS ? tolerance : FaultTolerance.NONE;
@@ -144,6 +152,7 @@ final class ControllerLink {
             }
             isLogReplica = response.isLogReplica();
             lastTimestamp = response.lastTimestamp();
+            maxTimestamp = Math.max(maxTimestamp, lastTimestamp + MAX_HEARTBEAT_LAG_MICROS);
             if (response.topology() != null) {
                 adoptTopology(response.topology());
             }

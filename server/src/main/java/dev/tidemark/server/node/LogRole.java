@@ -46,6 +46,7 @@ final class LogRole implements ControlledLog, AutoCloseable {
             Volume volume,
             Transport transport,
             MeterRegistry registry,
+            LostTimestampSearch search,
             Consumer<String> logIdListener)
             throws IOException {
         peerRoutes = config.peerRoutes();
@@ -59,7 +60,10 @@ final class LogRole implements ControlledLog, AutoCloseable {
         // Tests set this property, because otherwise only a long queue uses the shards.
         Integer forcedShardCount = Integer.getInteger("tidemark.forcedShards");
         sequencer = new SequencerService(
-                forcedShardCount == null ? options : options.withForcedShards(forcedShardCount), transport, registry);
+                forcedShardCount == null ? options : options.withForcedShards(forcedShardCount),
+                transport,
+                registry,
+                search::findLostTimestamp);
         log = RaftLog.open(
                 new LogOptions(
                                 directory.getLogDirectory(),

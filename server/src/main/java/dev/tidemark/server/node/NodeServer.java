@@ -95,9 +95,10 @@ final class NodeServer implements AutoCloseable {
             return transport;
         });
         controller = new ControllerLink(config, transport);
+        LostTimestampSearch search = new LostTimestampSearch(transport, LostTimestampSearch.DEFAULT_TIMEOUT);
         log = config.hasRole(Role.LOG)
                 ? register(new LogRole(
-                        config, budget, directory, disks.getLogVolume(), transport, registry, this::adoptLogId))
+                        config, budget, directory, disks.getLogVolume(), transport, registry, search, this::adoptLogId))
                 : null;
         resources = QueryResources.create(budget.statementBytes(), register(QueryExecutors.start(processorCount)));
         worker = config.hasRole(Role.WORKER)
@@ -107,6 +108,9 @@ final class NodeServer implements AutoCloseable {
         archiver = log != null && config.archive() instanceof ArchiveOptions options
                 ? register(startArchiver(options, log))
                 : null;
+        search.registerSources(
+                _ -> Math.max(controller.getMaxTimestamp(), worker == null ? 0 : worker.readNewestTimestamp()),
+                timestamp -> archiver == null ? 0 : archiver.readNewestTimestamp(timestamp));
         gatewayOptions = config.hasRole(Role.GATEWAY) ? GatewayRole.loadOptions(config, this::getAcceptedLogId) : null;
         startHeartbeats();
         startGateway();

@@ -57,6 +57,33 @@ class ArchiveSimulationTest {
         assertThat(gapCount).isPositive();
     }
 
+    /** The store does not answer during the override, and the clock is behind its last segment. */
+    @Test
+    void archiveNeverMixesEntriesThatShareTimestamps() throws Exception {
+        int refusalCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Simulation simulation = new Simulation(seed);
+            simulation.writeSegments(3);
+            simulation.runSingleArchiver(simulation.random.nextInt(10));
+            List<LogEntry> earlierEntries = List.copyOf(simulation.log.entries.values());
+            simulation.archivers[0] = seed % 2 == 0 ? null : simulation.archivers[0];
+
+            simulation.log.overrideLog(true);
+            simulation.runSingleArchiver(100);
+
+            List<ArchivedRange> ranges = ArchiveListing.readListing(simulation.store, Simulation.LOG_ID)
+                    .ranges();
+            assertThat(ranges).as("seed %d", seed).hasSize(1);
+            SegmentChain chain = ranges.getFirst().chain();
+            boolean isRefused = simulation.archivers[0] == null;
+            assertThat(isRefused ? earlierEntries : List.copyOf(simulation.log.entries.values()))
+                    .as("seed %d", seed)
+                    .containsSequence(Simulation.readEntries(chain, chain.getLastTimestamp()));
+            refusalCount += isRefused ? 1 : 0;
+        }
+        assertThat(refusalCount).isStrictlyBetween(0, SEED_COUNT);
+    }
+
     @Test
     void segmentInAnEmptiedStoreIsNoProgress() throws InterruptedException {
         Simulation simulation = new Simulation(1);

@@ -2,6 +2,7 @@ package dev.tidemark.server.archive;
 
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.sequencer.Batch;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.log.LogEntry;
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A log with one entry in each step of virtual time. It can be truncated and overridden, and its timestamps can jump. */
 final class ModelLog implements LogFeed {
@@ -36,6 +38,7 @@ final class ModelLog implements LogFeed {
     private final Random random;
     private final long minTimestampStep;
     private long maxTimestamp;
+    private @Nullable LostRange lostRange;
 
     /** Timestamps advance by {@code minTimestampStep} to 4 more, so a step of 1 gives adjacent ones. */
     ModelLog(Random random, long minTimestampStep) {
@@ -49,7 +52,7 @@ final class ModelLog implements LogFeed {
 
     ClusterState getState() {
         return ClusterState.INITIAL.applyRecords(
-                lastTimestamp, List.of(new ControlRecord.RetentionAdvanced(0, 0, 0, servedMillis)));
+                lastTimestamp, List.of(new ControlRecord.RetentionAdvanced(0, 0, 0, servedMillis, lostRange)));
     }
 
     void appendEntry() {
@@ -67,10 +70,17 @@ final class ModelLog implements LogFeed {
     }
 
     void overrideLog() {
+        overrideLog(false);
+    }
+
+    /** If {@code reusesTimestamps}, no node has told the new leader of the lost entries. */
+    void overrideLog(boolean reusesTimestamps) {
         for (int count = random.nextInt(40); count > 0 && entries.size() > 4; count--) {
             lastTimestamp = entries.pollLastEntry().getKey();
         }
         truncatedTimestamp = Math.min(truncatedTimestamp, lastTimestamp);
+        maxTimestamp = reusesTimestamps ? lastTimestamp : maxTimestamp;
+        lostRange = new LostRange(lastTimestamp, maxTimestamp + 1, getState().getOverrideTerm() + 1);
         appendEntry();
     }
 
@@ -90,7 +100,7 @@ final class ModelLog implements LogFeed {
     }
 
     @Override
-    public Cursor openCursor(long afterTimestamp, Set<Integer> partitions) {
+    public Cursor openCursor(long afterTimestamp, long overrideTerm, Set<Integer> partitions) {
         return new Cursor() {
             private long position = afterTimestamp;
 
@@ -115,6 +125,11 @@ final class ModelLog implements LogFeed {
             @Override
             public boolean isStartVerified() {
                 return true;
+            }
+
+            @Override
+            public long getOverrideTerm() {
+                return getState().getOverrideTerm();
             }
 
             @Override

@@ -112,7 +112,9 @@ public final class CheckpointRollback {
                             manifest.partition(),
                             timestamp,
                             state.catalog(),
-                            manifest.horizon().withHolds(state.getFeed().computeHolds()),
+                            manifest.horizon()
+                                    .withHolds(state.getFeed().computeHolds())
+                                    .withOverrideTerm(state.getOverrideTerm()),
                             keyspaces,
                             List.of(),
                             manifest.version(),

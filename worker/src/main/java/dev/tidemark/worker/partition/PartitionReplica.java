@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LogFormat;
+import dev.tidemark.commit.format.LostRange;
 import dev.tidemark.commit.format.PartitionRecord;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.core.FileSync;
@@ -99,6 +100,10 @@ public final class PartitionReplica implements AutoCloseable {
     /** Returns the oldest readable timestamp. Compaction never runs ahead of it, so a reader checks it after reading. */
     public long getSince() {
         return horizon.since();
+    }
+
+    public long getOverrideTerm() {
+        return horizon.overrideTerm();
     }
 
     /** As {@link #getSince}, for a table that a slot may hold. */
@@ -348,7 +353,8 @@ public final class PartitionReplica implements AutoCloseable {
                         Math.max(
                                 horizon.rowExpiryTimestamp(),
                                 OutcomeHorizon.computeRowExpiry(retention.expiryTimestamp())),
-                        horizon.holds());
+                        horizon.holds(),
+                        retention.lostRange() instanceof LostRange lost ? lost.overrideTerm() : horizon.overrideTerm());
                 tables.releaseDroppedTables(horizon);
             }
             case ControlRecord.HistoryHeld held -> horizon = horizon.withHolds(held.holds());

@@ -43,7 +43,8 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
             PartitionReplica replica, BooleanSupplier shouldStop, ReplayAdmission admission)
             throws InterruptedException {
         List<PartitionReplica> replicas = List.of(replica);
-        try (LogFeed.Cursor cursor = feed.openCursor(replica.getAppliedTimestamp(), Set.of(replica.getPartition()))) {
+        try (LogFeed.Cursor cursor = feed.openCursor(
+                replica.getAppliedTimestamp(), replica.getOverrideTerm(), Set.of(replica.getPartition()))) {
             Window window = new Window(replica.getAppliedTimestamp());
             while (!shouldStop.getAsBoolean()) {
                 long pollStartNanos = System.nanoTime();
@@ -82,8 +83,8 @@ record LogReplay(LogFeed feed, EntryApplier applier, SharedFollower follower) {
      * Returns the batch with which the log refuses to continue {@code timestamp}, or null if it has the next entry. Throws {@link
      * CancellationException} once {@code shouldStop} holds.
      */
-    LogFeed.@Nullable Batch findRefusal(long timestamp, BooleanSupplier shouldStop) {
-        try (LogFeed.Cursor cursor = feed.openCursor(timestamp, Set.of())) {
+    LogFeed.@Nullable Batch findRefusal(long timestamp, long overrideTerm, BooleanSupplier shouldStop) {
+        try (LogFeed.Cursor cursor = feed.openCursor(timestamp, overrideTerm, Set.of())) {
             while (!shouldStop.getAsBoolean()) {
                 LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
                 if (!(batch instanceof LogFeed.Batch.Entries)) {

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.replication;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.PartitionStatus;
@@ -88,6 +89,22 @@ public final class ReplicaSupervisor {
         return Stream.of("", ".incoming", ".corrupt")
                 .map(suffix -> workerDirectory.resolve(DIRECTORY_PREFIX + partition + suffix))
                 .toList();
+    }
+
+    /** Returns the newest timestamp of the checkpoints in {@code workerDirectory}, or 0. */
+    public static long readNewestTimestamp(Path workerDirectory) throws IOException {
+        long timestamp = 0;
+        for (Path directory : MoreFiles.listFiles(workerDirectory)) {
+            try {
+                if (directory.getFileName().toString().matches(DIRECTORY_PREFIX + "\\d+")
+                        && Manifest.getFile(directory).read() instanceof Manifest manifest) {
+                    timestamp = Math.max(timestamp, manifest.timestamp());
+                }
+            } catch (CorruptDataException _) {
+                // Such a replica is never read.
+            }
+        }
+        return timestamp;
     }
 
     public @Nullable PartitionReplica findOpenReplica() {
@@ -230,7 +247,10 @@ public final class ReplicaSupervisor {
         String obstacle;
         try {
             obstacle = CheckpointRollback.tryRollBack(
-                    directory, survivingState, timestamp -> replay.findRefusal(timestamp, stopRequest::isDone) == null);
+                    directory,
+                    survivingState,
+                    timestamp -> replay.findRefusal(timestamp, survivingState.getOverrideTerm(), stopRequest::isDone)
+                            == null);
         } catch (CancellationException _) {
             return;
         }

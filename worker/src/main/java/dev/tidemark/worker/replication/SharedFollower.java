@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,13 +103,17 @@ public final class SharedFollower implements AutoCloseable {
     private void followLog(List<PartitionReplica> replicas) throws InterruptedException {
         Set<Integer> partitions =
                 replicas.stream().map(PartitionReplica::getPartition).collect(Collectors.toSet());
-        try (LogFeed.Cursor cursor = feed.openCursor(getOldestTimestamp(replicas), partitions)) {
+        long overrideTerm = replicas.stream()
+                .mapToLong(PartitionReplica::getOverrideTerm)
+                .min()
+                .orElseThrow();
+        try (LogFeed.Cursor cursor = feed.openCursor(getOldestTimestamp(replicas), overrideTerm, partitions)) {
             while (!closed && members == replicas) {
                 LogFeed.Batch batch = cursor.poll(POLL_TIMEOUT_MILLIS);
                 lock.lock();
                 try {
                     if (members == replicas) {
-                        applyBatch(batch, replicas);
+                        applyBatch(batch, cursor.getOverrideTerm(), replicas);
                     }
                 } finally {
                     lock.unlock();
@@ -118,16 +122,19 @@ public final class SharedFollower implements AutoCloseable {
         }
     }
 
-    private void applyBatch(LogFeed.Batch batch, List<PartitionReplica> replicas) {
+    private void applyBatch(LogFeed.Batch batch, long overrideTerm, List<PartitionReplica> replicas) {
         switch (batch) {
             case LogFeed.Batch.Entries(List<LogEntry> entries) -> {
                 for (int start = 0; start < entries.size(); ) {
                     List<LogEntry> group = applier.selectGroup(entries.subList(start, entries.size()), replicas.size());
                     for (LogEntry entry : group) {
-                        // A member is inside an entry only if it has applied entries that the log has lost.
+                        // A member that is inside an entry, or ahead of one after an override that it lacks, may have
+                        // applied lost entries.
                         if (releaseMembers(
                                 replicas,
-                                applied -> applied > entry.previousTimestamp() && applied < entry.lastTimestamp())) {
+                                member -> member.getAppliedTimestamp() > entry.previousTimestamp()
+                                        && (member.getAppliedTimestamp() < entry.lastTimestamp()
+                                                || member.getOverrideTerm() < overrideTerm))) {
                             return;
                         }
                     }
@@ -141,16 +148,16 @@ public final class SharedFollower implements AutoCloseable {
             }
             case LogFeed.Batch.Truncated _, LogFeed.Batch.Diverged _ -> {
                 long oldestTimestamp = getOldestTimestamp(replicas);
-                releaseMembers(replicas, applied -> applied == oldestTimestamp);
+                releaseMembers(replicas, member -> member.getAppliedTimestamp() == oldestTimestamp);
             }
         }
     }
 
     /** Returns to their supervisors the members whose applied timestamp the log does not continue, and returns whether there were any. */
-    private boolean releaseMembers(List<PartitionReplica> replicas, LongPredicate isNotContinued) {
+    private boolean releaseMembers(List<PartitionReplica> replicas, Predicate<PartitionReplica> isNotContinued) {
         boolean hasReleased = false;
         for (PartitionReplica replica : replicas) {
-            if (isNotContinued.test(replica.getAppliedTimestamp())) {
+            if (isNotContinued.test(replica)) {
                 Runnable listener = Objects.requireNonNull(truncationListeners.get(replica));
                 removeReplica(replica);
                 listener.run();

@@ -2,8 +2,6 @@ package dev.tidemark.worker.replication;
 
 import dev.tidemark.core.FileSync;
 import dev.tidemark.log.LogFeed;
-import dev.tidemark.worker.partition.Manifest;
-import dev.tidemark.worker.store.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -31,7 +29,7 @@ public record UnidentifiedReplicas(ReplicaContext context) {
 
     /** Blocks until the log has answered, or for a few seconds. */
     public Origin probeOrigin() throws IOException {
-        long timestamp = readNewestTimestamp();
+        long timestamp = ReplicaSupervisor.readNewestTimestamp(context.directory());
         try {
             if (timestamp == 0 || !isTruncatedAfter(timestamp)) {
                 return Origin.THIS_LOG;
@@ -55,23 +53,8 @@ public record UnidentifiedReplicas(ReplicaContext context) {
     private boolean isTruncatedAfter(long timestamp) {
         long startNanos = System.nanoTime();
         LogReplay replay = new LogReplay(context.feed(), context.applier(), context.follower());
-        return replay.findRefusal(timestamp, () -> System.nanoTime() - startNanos > PROBE_TIMEOUT_NANOS)
+        return replay.findRefusal(timestamp, 0, () -> System.nanoTime() - startNanos > PROBE_TIMEOUT_NANOS)
                 instanceof LogFeed.Batch.Truncated;
-    }
-
-    private long readNewestTimestamp() throws IOException {
-        long timestamp = 0;
-        for (Path directory : listPaths("partition-*")) {
-            try {
-                if (!directory.getFileName().toString().contains(".")
-                        && Manifest.getFile(directory).read() instanceof Manifest manifest) {
-                    timestamp = Math.max(timestamp, manifest.timestamp());
-                }
-            } catch (CorruptDataException _) {
-                // Such a replica is never read.
-            }
-        }
-        return timestamp;
     }
 
     private List<Path> listPaths(String glob) throws IOException {

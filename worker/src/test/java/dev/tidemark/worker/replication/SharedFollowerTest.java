@@ -12,12 +12,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedFollowerTest {
-    @Test
-    void releasesOnlyTheMemberThatHasAppliedLostEntries(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesOnlyTheMemberThatHasAppliedLostEntries(boolean reusesTimestamp, @TempDir Path directory)
+            throws IOException {
         TestLog surviving = new TestLog(2);
         TestLog lost = new TestLog(2);
         surviving.appendEntry();
@@ -34,8 +37,12 @@ class SharedFollowerTest {
             follower.addReplica(behind, () -> released.complete(0));
             follower.addReplica(ahead, () -> released.complete(1));
 
-            surviving.advanceTimestamp();
-            surviving.appendEntry();
+            if (reusesTimestamp) {
+                surviving.appendOverride(1);
+            } else {
+                surviving.advanceTimestamp();
+                surviving.appendEntry();
+            }
 
             assertThat(released).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(1);
         }
