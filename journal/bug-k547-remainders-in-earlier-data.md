@@ -1,11 +1,22 @@
 # K547: remainders of K420, K55 and K172 in data of earlier releases
 
-**Open.** No fix has been tried.
-
 **Found by** the independent tester who followed up earlier suspicions, a model.
 
-**Symptom.** A view of 0.2.0 that 0.4.0 has upgraded sorts by the column that took over its sort column's name. A text default that 0.2.0 cut to its column's length stays cut after the column is widened. A look-up of `X` counts a separate request `X/2`, which 0.4.0 committed later, as the second transaction of `X`.
+**Method.** The released programs ran two histories for each case, which need different answers. Their backups were decoded and compared field by field. If they are equal, every later release
+gives both one answer, so it is wrong for one or refuses the other.
 
-**Suspected cause,** from reading the code. The upgrade of 0.4.0 planned the view with the current names and left no sign of that. Release 0.2.0 stored the converted default, and the upgrade doubts only rounded numbers. `Outcome.asSuccessorOf` recognizes a separate `X/2` only if it is the older one. The stored data may lack the evidence for any fix; see [K420](bug-k420-upgrade-sorts-by-other-column.md) and [K172](bug-k172-id-collides-with-numbered-transaction.md). That has not been proved for these forms.
+| Case | Affected history | Correct history | Difference |
+|---|---|---|---|
+| A view sorts by the wrong column | 0.2.0 creates `ORDER BY height` and exchanges two names; 0.4.0 upgrades | 0.2.0 exchanges the names; 0.4.0 creates the view | The catalog's version, by one. Any DDL adds as much |
+| A text default stays cut | 0.2.0 creates `varchar(2) DEFAULT 'g1  '`, with and without a widening | 0.4.0 does that with `'g1'` | None; it was part of the same backups |
+| `X/2` counts as a transaction of `X` | 0.4.0 commits two requests under `r` and `r/2` | 0.4.0 commits one pipeline `r` with a COMMIT between the same writes | The commit timestamps, which are 28 and 21 ms apart |
 
-**Expected failure.** `KnownUpgradeIssuesTest`, on a backup that went through 0.2.0 and 0.4.0.
+**Text defaults: fixed up to a refusal.** Only a default that fills its column can have been cut. If the data may come from 0.2.0, the upgrade marks those like [rounded numbers](bug-k55-upgrade-keeps-old-plans.md),
+so a widening gets 0A000 until the default is set again. Writes are unaffected. A column that an earlier release has widened already has lost that length too, and cannot be recognized.
+
+**The view and the id: no fix is possible.** A refusal would have to include every view of 0.4.0 that sorts by a column that it does not select, and every pipeline of any release that committed in two rounds.
+Outcomes name no release. Both are ordinary and correct, and would stop working at the upgrade.
+
+**Cost.** One SET DEFAULT before widening a column like `varchar(3) DEFAULT 'USD'`, in data of 0.2.0 or from a backup of 0.4.0.
+
+**Tests.** `RoundedDefaultsTest`, and `KnownUpgradeIssuesTest`, in which the other two cases are expected to fail.

@@ -24,7 +24,8 @@ final class AmbiguousUsers {
     static boolean mayAffectCatalog(Catalog stored) {
         return !stored.hasReached(ClusterVersion.V0_5)
                 || (!stored.hasReached(ClusterVersion.V0_6)
-                        && stored.views().values().stream().anyMatch(view -> view.creation() == null));
+                        && (stored.views().values().stream().anyMatch(view -> view.creation() == null)
+                                || RoundedDefaults.hasDefinitionOfRelease2(stored)));
     }
 
     static Catalog guardCalls(Catalog catalog) {

@@ -27,6 +27,10 @@ public final class CatalogUpgrade {
         if (!catalog.hasReached(ClusterVersion.V0_5)) {
             upgraded = RoundedDefaults.upgradeDefaults(upgraded, ranRelease2);
         }
+        if (!catalog.hasReached(ClusterVersion.V0_6)) {
+            upgraded = RoundedDefaults.markTruncatedTexts(
+                    upgraded, ranRelease2 && !catalog.hasReached(ClusterVersion.V0_5));
+        }
         if (AmbiguousUsers.mayAffectCatalog(catalog)) {
             upgraded = AmbiguousUsers.guardCalls(upgraded);
         }

@@ -15,6 +15,7 @@ import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Releases up to 0.2.0 converted a default to its column's type, and kept that conversion when the column was widened. An expression
@@ -32,16 +33,34 @@ final class RoundedDefaults {
     /** {@code ranRelease2} is whether the cluster may have run a release up to 0.2.0. */
     static Catalog upgradeDefaults(Catalog catalog, boolean ranRelease2) {
         boolean mayBeRounded = ranRelease2 || hasDefinitionOfRelease2(catalog);
-        return catalog.withDefinitions(
-                catalog.nextId(),
-                new TreeMap<>(Maps.transformValues(
-                        catalog.tables(),
-                        table -> table.kind() == TableKind.BASE ? upgradeTable(table, mayBeRounded) : table)),
-                catalog.views());
+        return mapColumns(catalog, column -> upgradeColumn(column, mayBeRounded));
+    }
+
+    /**
+     * Marks the text defaults that may have lost trailing spaces, because they fill their column. Release 0.5.0 marked none, so in its catalog
+     * {@code ranRelease2} cannot be known.
+     */
+    static Catalog markTruncatedTexts(Catalog catalog, boolean ranRelease2) {
+        if (!ranRelease2 && !hasDefinitionOfRelease2(catalog)) {
+            return catalog;
+        }
+        return mapColumns(
+                catalog,
+                column -> fillsColumn(column)
+                        ? column.withDefault(column.defaultValue(), DefaultRounding.TO_CURRENT_TYPE)
+                        : column);
+    }
+
+    private static boolean fillsColumn(ColumnDefinition column) {
+        return column.type().kind() == TypeKind.VARCHAR
+                && column.defaultValue() instanceof Expression stored
+                && Expressions.stripRelabeling(stored) instanceof Expression.Constant constant
+                && constant.value() instanceof String text
+                && text.codePointCount(0, text.length()) == column.type().precision();
     }
 
     /** One such definition makes all tables doubtful, because a table without NOT NULL, or one that was altered since, shows no release. */
-    private static boolean hasDefinitionOfRelease2(Catalog catalog) {
+    static boolean hasDefinitionOfRelease2(Catalog catalog) {
         // In later releases, only the first administrator has the id 0.
         return catalog.users().values().stream().filter(user -> user.id() == 0).count() > 1
                 || catalog.views().values().stream().anyMatch(view -> view.namedColumns() == null)
@@ -55,10 +74,16 @@ final class RoundedDefaults {
                 .anyMatch(column -> column.notNull() && !column.hidden() && column.notNullName() == null);
     }
 
-    private static TableDefinition upgradeTable(TableDefinition table, boolean mayBeRounded) {
-        return table.withColumns(table.columns().stream()
-                .map(column -> upgradeColumn(column, mayBeRounded))
-                .toList());
+    private static Catalog mapColumns(Catalog catalog, UnaryOperator<ColumnDefinition> mapper) {
+        return catalog.withDefinitions(
+                catalog.nextId(),
+                new TreeMap<>(Maps.transformValues(
+                        catalog.tables(),
+                        table -> table.kind() == TableKind.BASE
+                                ? table.withColumns(
+                                        table.columns().stream().map(mapper).toList())
+                                : table)),
+                catalog.views());
     }
 
     private static ColumnDefinition upgradeColumn(ColumnDefinition column, boolean mayBeRounded) {

@@ -108,6 +108,27 @@ class RoundedDefaultsTest {
                 .hasSize(isRefused ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            varchar(3) DEFAULT 'ab ' | true  | true
+            varchar(3) DEFAULT 'abc' | true  | true
+            varchar(3) DEFAULT 'abc' | false | false
+            varchar(3) DEFAULT 'ab'  | true  | false
+            """)
+    void refusesToWidenOnlyATextThatMayHaveLostSpaces(String declaration, boolean ranRelease2, boolean isRefused) {
+        PlannerFixture fixture =
+                new PlannerFixture().applyDdl("CREATE TABLE rates (id int PRIMARY KEY, code " + declaration + ")");
+        fixture.setCatalog(RoundedDefaults.markTruncatedTexts(fixture.getCatalog(), ranRelease2));
+        fixture.planStatement(INSERTION);
+
+        String widening = "ALTER TABLE rates ALTER code TYPE varchar(9)";
+        if (isRefused) {
+            assertThatThrownBy(() -> fixture.applyDdl(widening)).hasMessageContaining("fewer characters");
+            fixture.applyDdl("ALTER TABLE rates ALTER code SET DEFAULT 'ab   '");
+        }
+        fixture.applyDdl(widening).planStatement(INSERTION);
+    }
+
     private static PlannerFixture upgradeTable(String declaration, boolean ranRelease2) {
         PlannerFixture fixture =
                 new PlannerFixture().applyDdl("CREATE TABLE rates (id int PRIMARY KEY, amount " + declaration + ")");

@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.function.ExpressionPrinter;
@@ -16,8 +17,15 @@ public final class ColumnDefaults {
         if (column.defaultRounding() == ColumnDefinition.DefaultRounding.TO_FORMER_TYPE) {
             throw SqlError.of(
                             SqlState.FEATURE_NOT_SUPPORTED,
-                            "an earlier release may have rounded the default of column \"%s\" of table \"%s\" to fewer digits than type %s has"
-                                    .formatted(column.name(), table.name(), column.type()))
+                            "an earlier release may have rounded the default of column \"%s\" of table \"%s\" to fewer %s than type %s has"
+                                    .formatted(
+                                            column.name(),
+                                            table.name(),
+                                            column.type().kind() == TypeKind.VARCHAR
+                                                            || column.type().kind() == TypeKind.TEXT
+                                                    ? "characters"
+                                                    : "digits",
+                                            column.type()))
                     .withHint("Set it again, with the intended value: " + formatAssignment(table, column))
                     .toException();
         }

@@ -43,7 +43,7 @@ public record ColumnDefinition(
 
     /** Releases up to 0.2.0 stored a constant default after rounding it to the type that its column had then. */
     public enum DefaultRounding {
-        /** The default is right until the column gets more fractional digits. */
+        /** The default is right until the column gets more fractional digits or characters. */
         TO_CURRENT_TYPE,
         /** The default may lack digits that the column now has, so no write may use it. */
         TO_FORMER_TYPE
