@@ -10,5 +10,15 @@ Found by the independent tester of the change feed's fixes, a model. The fix of 
 
 **Test.** `SlotSubscriptionTest.onlyACommittedRowCanFailTheQuery`, with the failure in a projection, a filter, a join condition and a join key.
 
-**Open.** That step adds all versions of a row at once, so a self-join also pairs different versions. The sum of the diffs stays right. A fix needs one step for each statement, but `TransientSource` has
-three for each commit, and the log does not mark where a statement ends. It was not attempted. Omitting such tables would lose their events. `SlotSubscriptionTest.selfJoinPairsNoTwoVersionsOfARow` is expected to fail.
+## A self-join paired different versions
+
+**Cause.** That step added all versions of a row at once, beside any committed row with the same key.
+
+**Fix.** For a table that the plan scans twice, `TransientSource` has one state for each version: it shows the next version of every key, and hides the committed row. Other plans keep their single step.
+The dataflow's timestamps now count the states, because a fixed number for each commit timestamp would overflow. A committed result that one state removes and the next restores is not sent.
+
+**Rejected.** One step for each statement would also be exact for pairs of different rows, but the log does not mark where a statement ends. One step for each change would pair the halves of one UPDATE.
+
+**Cost.** One read by key for each such transaction, and work for its keys times its most versions of one key.
+
+**Test.** `SlotSubscriptionTest.selfJoinPairsNoTwoVersionsOfARow` and `selfJoinByAnAddedKeyPairsNoTwoRowsWithThatKey`.

@@ -21,5 +21,4 @@ selects operations that the net change hides, and when rows pass unique values t
 **Cost.** Those tables' changes are logged twice. A transaction with DDL that needs them is staged, and so is a statement whose cascade may delete its own insertions. The updates of unique keys
 in a large transaction are read up to three times. None of this was timed.
 
-**Remaining.** A changed primary key is still a deletion and an insertion, so a publication of only `update` omits it. A deletion and an insertion of one key within one statement are still an update.
-Past the limit, an update before a deletion of the same row is not sent.
+Changed primary keys and transactions past the limit came later; see [K772](bug-k772-partial-publication-omits-changes.md).

@@ -5,9 +5,11 @@ import dev.tidemark.core.Limits;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
     private final TransactionHost host;
     private final boolean mustStaySmall;
     private final StagedStatementChanges statementChanges;
+    private final StatementOperations operations;
     private final SizeBudget retentionBudget =
             new SizeBudget(Limits.MAX_READABLE_WRITE_ROWS, Limits.MAX_READABLE_WRITE_BYTES);
 
@@ -56,8 +59,10 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
         this.host = host;
         this.mustStaySmall = mustStaySmall;
         memory = host.getDataflowLimits().memory().createChild();
-        statementChanges = new StagedStatementChanges(
+        operations = new StatementOperations(
                 statements, catalog, host.getDataflowLimits().memory());
+        statementChanges = new StagedStatementChanges(
+                statements, catalog, operations, host.getDataflowLimits().memory());
         requestBudget = host.getLimits().createBudget();
         copyBudget = host.getLimits().createCopyBudget();
     }
@@ -173,7 +178,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
             startStaging();
         }
         if (staged) {
-            statementChanges.replaceChanges(result.changes(), update -> stageUpdate(transaction.getLast(), update));
+            statementChanges.replaceChanges(result, update -> stageUpdate(transaction.getLast(), update));
         }
         return result.writtenTables();
     }
@@ -255,12 +260,28 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
                 releaseUpdate(statement, released);
             });
             statement.releaseUpdates();
+            sendUpdates();
         }
         memory.awaitCapacity();
     }
 
+    @Override
+    public void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {
+        if (operations.observeRowUpdate(statement, table, oldRow, newRow, diff)) {
+            startStaging();
+        }
+    }
+
+    /** Returns whether workers may evaluate the remaining rows of {@code statement}, whose updates this router then does not see. */
+    boolean mayEvaluateOnWorkers(LiveStatement statement) {
+        return statement.isOnlyStaged() && !operations.needsAllUpdates(statement, complete, spilledWrites != null);
+    }
+
     private void releaseUpdate(LiveStatement statement, TableUpdate update) {
         statementChanges.observeReleasedUpdate(statement, update);
+        if (operations.findHalf(statement, update, complete, spilledWrites != null) instanceof Update half) {
+            stageUpdate(statement, StagedStatementChanges.createUpdate(half.row(), half.diff()));
+        }
         if (spilledWrites != null && !complete) {
             spilledWrites.addUpdate(statement, update);
         }

@@ -25,6 +25,7 @@ public final class EffectBuilder {
     private final @Nullable TableDefinition targetTable;
     private final ObjLongConsumer<Row> resultRows;
     private final Consumer<TableUpdate> updates;
+    private final RowUpdateListener rowUpdates;
     private long rowCount;
     private boolean insertsKeys;
 
@@ -33,6 +34,11 @@ public final class EffectBuilder {
 
     /** The same for cascades and writes in WITH, by table id. */
     private Int2IntMap sideOperations = Int2IntMaps.EMPTY_MAP;
+
+    /** Receives both rows of each output that updates a row. */
+    interface RowUpdateListener {
+        void addRowUpdate(TableDefinition table, Row oldRow, Row newRow, long diff);
+    }
 
     /**
      * Starts without rows.
@@ -43,6 +49,15 @@ public final class EffectBuilder {
      */
     public EffectBuilder(
             @Nullable TableDefinition targetTable, ObjLongConsumer<Row> resultRows, Consumer<TableUpdate> updates) {
+        this(targetTable, resultRows, updates, (_, _, _, _) -> {});
+    }
+
+    EffectBuilder(
+            @Nullable TableDefinition targetTable,
+            ObjLongConsumer<Row> resultRows,
+            Consumer<TableUpdate> updates,
+            RowUpdateListener rowUpdates) {
+        this.rowUpdates = rowUpdates;
         this.targetTable = targetTable;
         this.resultRows = resultRows;
         this.updates = update -> {
@@ -68,7 +83,7 @@ public final class EffectBuilder {
         }
         if (targetTable != null) {
             targetOperations |= computeOperationBit(output);
-            WriteExpansion.expandRow(targetTable, output, diff, updates);
+            expandRow(targetTable, output, diff);
         }
     }
 
@@ -81,7 +96,15 @@ public final class EffectBuilder {
         }
         sideOperations = sideOperations.isEmpty() ? new Int2IntArrayMap() : sideOperations;
         sideOperations.put(table.id(), sideOperations.get(table.id()) | computeOperationBit(output));
+        expandRow(table, output, diff);
+    }
+
+    private void expandRow(TableDefinition table, Row output, long diff) {
         WriteExpansion.expandRow(table, output, diff, updates);
+        if (output.get(StatementPlan.Write.OLD_ROW) instanceof Row oldRow
+                && output.get(StatementPlan.Write.NEW_ROW) instanceof Row newRow) {
+            rowUpdates.addRowUpdate(table, oldRow, newRow, diff);
+        }
     }
 
     private static int computeOperationBit(Row output) {

@@ -529,7 +529,11 @@ public final class LiveStatement implements AutoCloseable {
     }
 
     private EffectBuilder createEffectBuilder() {
-        return new EffectBuilder(getTargetTable(), this::addResultRow, this::addTableUpdate);
+        return new EffectBuilder(
+                getTargetTable(),
+                this::addResultRow,
+                this::addTableUpdate,
+                (table, oldRow, newRow, diff) -> listener.addRowUpdate(this, table, oldRow, newRow, diff));
     }
 
     private void addTableUpdate(TableUpdate planned) {
@@ -559,6 +563,9 @@ public final class LiveStatement implements AutoCloseable {
         ChangeListener NONE = _ -> {};
 
         default void addUpdate(LiveStatement statement, TableUpdate update) {}
+
+        /** Follows the calls of {@link #addUpdate} for one updated row. */
+        default void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {}
 
         void countResultRow(Row row);
     }

@@ -54,7 +54,7 @@ record RowLocalSource(LiveStatement statement, RecordingSource source, ChangeRou
                     remainingRows = isLarge ? null : UpdateCursor.of(List.of());
                     return rows.isEmpty() ? null : rows;
                 }
-                if (remainingRows == null && statement.isOnlyStaged()) {
+                if (remainingRows == null && router.mayEvaluateOnWorkers(statement)) {
                     remainingRows =
                             scans.getFirst().remainder().stageChanges(bindWrite(), statement::addEncodedChanges);
                 }

@@ -10,8 +10,10 @@ import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.Publication.Operation;
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class StagedStatementChanges {
     private static final int KEY_BYTES = 64;
 
+    /** The key of a staged update only selects its partition, and all changes of a transaction must be in one. */
+    private static final Bytes PARTITION_KEY = KeyCodec.encode(0L);
+
     private final List<LiveStatement> statements;
     private final Supplier<Catalog> catalog;
     private final MemoryContext memory;
@@ -59,13 +64,28 @@ final class StagedStatementChanges {
     /** The updates of watched keys, for the statements that keep no others. */
     private final Map<LiveStatement, List<TableUpdate>> retainedUpdates = new IdentityHashMap<>(0);
 
+    private final StatementOperations operations;
     private List<StatementChange> stagedChanges = List.of();
+    private List<Update> stagedOperationRows = List.of();
 
     /** {@code needsStage} is whether the sequencer would not derive the same {@code changes}. */
-    record Result(List<StatementChange> changes, List<PublishedTable> writtenTables, boolean needsStage) {}
+    record Result(
+            List<StatementChange> changes,
+            List<PublishedTable> writtenTables,
+            boolean needsStage,
+            List<Update> operationRows) {
+        Result(List<StatementChange> changes, List<PublishedTable> writtenTables, boolean needsStage) {
+            this(changes, writtenTables, needsStage, List.of());
+        }
+    }
 
     /** {@code catalog} supplies the shared catalog of {@code statements}. */
-    StagedStatementChanges(List<LiveStatement> statements, Supplier<Catalog> catalog, MemoryContext memory) {
+    StagedStatementChanges(
+            List<LiveStatement> statements,
+            Supplier<Catalog> catalog,
+            StatementOperations operations,
+            MemoryContext memory) {
+        this.operations = operations;
         this.statements = statements;
         this.catalog = catalog;
         this.memory = memory;
@@ -94,7 +114,8 @@ final class StagedStatementChanges {
 
     /** Returns whether the feed may need all changes of the last statement. */
     boolean needsLastUpdates() {
-        if (mayCascadeInsertions()) {
+        if (mayCascadeInsertions()
+                || (hasPublications() && !statements.isEmpty() && operations.mayChangeKeys(statements.getLast()))) {
             return true;
         }
         if (statements.size() < 2 || !hasPublications()) {
@@ -151,12 +172,15 @@ final class StagedStatementChanges {
         StatementTables tables = new StatementTables(
                 shared, next, statement -> planner.apply(Objects.requireNonNull(indexes.get(statement))));
         if (shared.hasReached(ClusterVersion.V0_6)) {
-            TransactionChanges changes = new TransactionChanges(
-                    collectWrites(committed, tables::describeTable), tables::describeCommittedTable);
+            List<Write> writes = collectWrites(committed, tables::describeTable);
+            Set<Integer> operationTableIds = operations.selectTables(writes);
+            TransactionChanges changes =
+                    new TransactionChanges(writes, tables::describeCommittedTable, operationTableIds);
             return new Result(
                     changes.getChanges(),
                     newCatalog == null ? List.of() : changes.listTables(),
-                    !changes.getChanges().isEmpty());
+                    !changes.getChanges().isEmpty(),
+                    operations.listRows(writes, operationTableIds, changes, indexes));
         }
         if (!hasPublications()) {
             return new Result(List.of(), List.of(), false);
@@ -191,6 +215,8 @@ final class StagedStatementChanges {
                         ? Set.of()
                         : repeatedKeysByTableId.computeIfAbsent(tableId, _ -> findRepeatedKeys(transaction, table));
                 writes.add(new Write(
+                        statement,
+                        false,
                         tableId,
                         published,
                         operations,
@@ -202,33 +228,48 @@ final class StagedStatementChanges {
                             Lists.transform(rows, row -> new RowChange(table.encodePrimaryKey(row), null, row));
                     List<RowChange> deletions =
                             Lists.transform(rows, row -> new RowChange(table.encodePrimaryKey(row), row, null));
-                    writes.add(new Write(tableId, published, Set.of(Operation.INSERT), insertions, () -> insertions));
-                    writes.add(new Write(tableId, published, Set.of(Operation.DELETE), deletions, () -> deletions));
+                    writes.add(new Write(
+                            statement,
+                            true,
+                            tableId,
+                            published,
+                            Set.of(Operation.INSERT),
+                            insertions,
+                            () -> insertions));
+                    writes.add(new Write(
+                            statement, true, tableId, published, Set.of(Operation.DELETE), deletions, () -> deletions));
                 }
             }
         }
         return writes;
     }
 
-    /** Passes the updates to {@code stage} that leave it with exactly {@code changes}. */
-    void replaceChanges(List<StatementChange> changes, Consumer<TableUpdate> stage) {
-        if (!changes.equals(stagedChanges)) {
+    /** Passes the updates to {@code stage} that leave it with exactly the changes of {@code result}. */
+    void replaceChanges(Result result, Consumer<TableUpdate> stage) {
+        if (!result.changes().equals(stagedChanges)) {
             stageChanges(stagedChanges, -1, stage);
-            stageChanges(changes, 1, stage);
-            stagedChanges = changes;
+            stagedChanges = result.changes();
+            stageChanges(stagedChanges, 1, stage);
+        }
+        if (!result.operationRows().equals(stagedOperationRows)) {
+            stagedOperationRows.forEach(update -> stage.accept(createUpdate(update.row(), -update.diff())));
+            stagedOperationRows = result.operationRows();
+            stagedOperationRows.forEach(update -> stage.accept(createUpdate(update.row(), update.diff())));
         }
     }
 
     private static void stageChanges(List<StatementChange> changes, long diff, Consumer<TableUpdate> stage) {
-        // The key of an update only selects its partition.
-        Bytes firstKey = changes.isEmpty()
-                ? Bytes.EMPTY
-                : changes.getFirst().createInsertion(0).key();
         for (int index = 0; index < changes.size(); index++) {
-            Row row = Objects.requireNonNull(
-                    changes.get(index).createInsertion(index).newRow());
-            stage.accept(new TableUpdate(SystemTables.STATEMENT_CHANGES.id(), firstKey, row, diff, false));
+            stage.accept(createUpdate(
+                    Objects.requireNonNull(
+                            changes.get(index).createInsertion(index).newRow()),
+                    diff));
         }
+    }
+
+    /** Returns an update of a {@code row} of {@link SystemTables#STATEMENT_CHANGES}. */
+    static TableUpdate createUpdate(Row row, long diff) {
+        return new TableUpdate(SystemTables.STATEMENT_CHANGES.id(), PARTITION_KEY, row, diff, false);
     }
 
     /** Returns whether there has ever been one, or an open transaction has created one. */
@@ -289,13 +330,15 @@ final class StagedStatementChanges {
 
     /** Returns the net changes that {@code statement} makes to the selected keys: first its deletions, then its updates, then its insertions. */
     private List<RowChange> pairUpdates(LiveStatement statement, int tableId, Predicate<Bytes> isSelected) {
+        return pairUpdates(streamUpdates(statement)
+                .filter(update -> update.tableId() == tableId && isSelected.test(update.key())));
+    }
+
+    /** The same for {@code updates} of one table. */
+    static List<RowChange> pairUpdates(Stream<TableUpdate> updates) {
         Map<TableUpdate, Long> diffs = new LinkedHashMap<>();
-        streamUpdates(statement)
-                .filter(update -> update.tableId() == tableId && isSelected.test(update.key()))
-                .forEach(update -> diffs.merge(
-                        new TableUpdate(update.tableId(), update.key(), update.row(), 0, false),
-                        update.diff(),
-                        Long::sum));
+        updates.forEach(update -> diffs.merge(
+                new TableUpdate(update.tableId(), update.key(), update.row(), 0, false), update.diff(), Long::sum));
         Map<Bytes, RowChange> changes = new LinkedHashMap<>();
         diffs.forEach((update, diff) -> {
             if (diff != 0) {
@@ -323,7 +366,7 @@ final class StagedStatementChanges {
     }
 
     /** Returns those of {@code statements} that may commit changes of the table {@code tableId}. */
-    private static List<LiveStatement> listWrites(List<LiveStatement> statements, int tableId) {
+    static List<LiveStatement> listWrites(List<LiveStatement> statements, int tableId) {
         return statements.stream()
                 .filter(statement -> !statement.isDiscarded()
                         && Iterables.any(statement.listWrittenTables(), table -> table.id() == tableId))

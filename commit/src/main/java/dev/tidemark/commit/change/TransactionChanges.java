@@ -35,14 +35,19 @@ final class TransactionChanges {
     /** The tables for which {@link #changes} gets those of each statement. */
     private final Set<Integer> orderedIds = new HashSet<>();
 
+    private final Set<Integer> operationTableIds;
+
     /**
      * The changes of one table by one statement.
      *
+     * @param isCascade whether it is the insertion or the deletion of the rows that the statement's own cascade deletes
      * @param table null if the write is not published
      * @param repeatedChanges those of the keys that an earlier or a later write changes too, as far as they are known
      * @param allChanges null if they are only in the stage
      */
     record Write(
+            LiveStatement statement,
+            boolean isCascade,
             int tableId,
             @Nullable PublishedTable table,
             Set<Operation> operations,
@@ -53,9 +58,12 @@ final class TransactionChanges {
      * Derives the changes of {@code writes}, which are in the order of their statements.
      *
      * @param defaultTables returns the version under which the feed would read the net changes of a table, or null if it would not
+     * @param operationTableIds the tables for which streams of only some operations get {@link StatementOperations} instead
      * @throws SqlException 0A000 if no form is right without the changes that are only in the stage
      */
-    TransactionChanges(List<Write> writes, IntFunction<@Nullable PublishedTable> defaultTables) {
+    TransactionChanges(
+            List<Write> writes, IntFunction<@Nullable PublishedTable> defaultTables, Set<Integer> operationTableIds) {
+        this.operationTableIds = operationTableIds;
         Map<Integer, List<Write>> writesByTableId = new LinkedHashMap<>();
         Set<Integer> successorIds = new HashSet<>();
         Map<String, Integer> tableIdsByName = new HashMap<>();
@@ -74,11 +82,9 @@ final class TransactionChanges {
         addChangesOfRepeatedKeys(writes, writesByTableId);
         for (Write write : writes) {
             if (orderedIds.contains(write.tableId()) && write.table() instanceof PublishedTable table) {
-                List<PublishedTable> versions =
-                        Objects.requireNonNull(tablesById.get(table.id())).statementTables();
                 changes.addAll(StatementChanges.orderChanges(
                         table,
-                        Math.max(0, versions.indexOf(table)),
+                        getVersionIndex(table),
                         Objects.requireNonNull(write.allChanges()).get()));
             }
         }
@@ -86,6 +92,15 @@ final class TransactionChanges {
 
     List<StatementChange> getChanges() {
         return changes;
+    }
+
+    /** Returns the {@link StatementChange#versionIndex} of a write that has seen {@code table}. */
+    int getVersionIndex(PublishedTable table) {
+        return Math.max(
+                0,
+                Objects.requireNonNull(tablesById.get(table.id()))
+                        .statementTables()
+                        .indexOf(table));
     }
 
     /** Returns the version of each written table at the timestamp of the commit. */
@@ -154,12 +169,14 @@ final class TransactionChanges {
                 .dropWhile(write -> !write.operations().contains(Operation.DELETE))
                 .skip(1)
                 .anyMatch(write -> write.operations().contains(Operation.INSERT));
+        boolean omitsOperations = table.omitsOperations() && !operationTableIds.contains(table.id());
         boolean hidesReplacements = mayReplace
+                && omitsOperations
                 && Iterables.any(
                         table.operationsByPublication().values(),
                         operations -> !operations.isEmpty() && !operations.contains(Operation.UPDATE));
-        boolean hasConstrainedOrder = hasTransientRows
-                && (table.omitsOperations() || !table.uniqueKeys().isEmpty());
+        boolean hasConstrainedOrder =
+                hasTransientRows && (omitsOperations || !table.uniqueKeys().isEmpty());
         if ((hidesReplacements && mayUpdate) || (hasConstrainedOrder && (mayUpdate || mayReplace))) {
             throw createUnsupportedError(
                     table,

@@ -5,13 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a transaction in the change feed, in the order of their delivery. The <em>markers</em> are {@link StatementChange}s without
- * rows, which say how to read the net changes of their table. They and {@link #UNIQUE_UPDATE} need cluster version 6.
+ * rows, which say how to read the net changes of their table. They, {@link #UNIQUE_UPDATE} and {@link #OPERATION} need cluster version 6.
  */
 public enum FeedPhase {
     /** A marker: the net changes are not delivered, because {@link #AFTER_REWRITE} has those of each statement. */
     SKIP_NET_CHANGES(5),
     /** A marker: no statement updates a row, so each net update is a deletion and an insertion. */
     SPLIT_NET_UPDATES(6),
+    /** A marker: a stream of only some operations gets {@link #OPERATION} in place of all other changes. */
+    USE_OPERATIONS(9),
     DELETE(0),
     UPDATE(1),
     /** The net updates that change a column of a unique key. Each takes two positions, because it may have to be split. */
@@ -20,7 +22,9 @@ public enum FeedPhase {
     TRANSIENT(2),
     INSERT(3),
     /** The changes of each statement, for the tables whose net changes are not delivered, such as the copy of a rewrite. */
-    AFTER_REWRITE(4);
+    AFTER_REWRITE(4),
+    /** The {@link OperationRows} of each statement. */
+    OPERATION(8);
 
     private static final FeedPhase[] PHASES_BY_CODE = new FeedPhase[values().length];
 
@@ -50,6 +54,6 @@ public enum FeedPhase {
     }
 
     public boolean isMarker() {
-        return this == SKIP_NET_CHANGES || this == SPLIT_NET_UPDATES;
+        return this == SKIP_NET_CHANGES || this == SPLIT_NET_UPDATES || this == USE_OPERATIONS;
     }
 }

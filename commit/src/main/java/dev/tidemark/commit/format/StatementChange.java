@@ -62,11 +62,11 @@ public record StatementChange(
                 header.part());
     }
 
-    private static @Nullable Bytes encodeRow(@Nullable Row row) {
+    static @Nullable Bytes encodeRow(@Nullable Row row) {
         return row == null ? null : Bytes.wrap(row.getEncoded());
     }
 
-    private static @Nullable Row decodeRow(@Nullable Object value) {
+    static @Nullable Row decodeRow(@Nullable Object value) {
         return value instanceof Bytes encoded ? Row.wrapEncoded(encoded.getArray()) : null;
     }
 }

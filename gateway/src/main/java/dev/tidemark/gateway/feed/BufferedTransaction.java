@@ -24,17 +24,19 @@ final class BufferedTransaction implements TransactionCursor {
 
     /** {@code changes} are in the order of partition, table and key, and must have no {@link FeedPhase#SPLIT_NET_UPDATES}. It reorders them. */
     BufferedTransaction(FeedTables tables, List<KeyChange> changes) {
-        this.tables = tables;
         this.changes = changes;
         changes.sort(Comparator.comparing(KeyChange::phase));
         Set<Integer> skippedIds = new HashSet<>();
+        Set<Integer> operationTableIds = new HashSet<>();
         for (; nextIndex < changes.size() && changes.get(nextIndex).phase().isMarker(); nextIndex++) {
-            skippedIds.add(changes.get(nextIndex).tableId());
+            KeyChange marker = changes.get(nextIndex);
+            (marker.phase() == FeedPhase.USE_OPERATIONS ? operationTableIds : skippedIds).add(marker.tableId());
         }
+        this.tables = operationTableIds.isEmpty() ? tables : new FeedTables(tables.getTablesById(), operationTableIds);
         if (!skippedIds.isEmpty()) {
             changes.removeIf(change -> skippedIds.contains(change.tableId())
                     && !change.phase().isMarker()
-                    && change.phase() != FeedPhase.AFTER_REWRITE);
+                    && change.phase().compareTo(FeedPhase.AFTER_REWRITE) < 0);
         }
         uniqueUpdates = changes.subList(findPhaseEnd(FeedPhase.UPDATE), findPhaseEnd(FeedPhase.UNIQUE_UPDATE));
     }

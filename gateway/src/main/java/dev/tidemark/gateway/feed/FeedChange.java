@@ -10,4 +10,17 @@ public record FeedChange(
         PublishedTable table,
         @Nullable Row oldRow,
         @Nullable Row newRow,
-        UpdateOrder.Part part) {}
+        UpdateOrder.Part part,
+        Recipients recipients) {
+    /** The streams that may send a change, by the operations that they publish of its table. */
+    public enum Recipients {
+        EVERY_STREAM,
+        ALL_OPERATIONS,
+        SOME_OPERATIONS,
+        NO_STREAM;
+
+        public boolean includesStream(boolean omitsOperations) {
+            return this == EVERY_STREAM || this == (omitsOperations ? SOME_OPERATIONS : ALL_OPERATIONS);
+        }
+    }
+}

@@ -1,16 +1,19 @@
 package dev.tidemark.gateway.feed;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.PublishedTable.PublishedColumn;
 import dev.tidemark.commit.slot.UniqueKeys;
 import dev.tidemark.commit.slot.UpdateOrder;
 import dev.tidemark.core.Row;
+import dev.tidemark.gateway.feed.FeedChange.Recipients;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,15 @@ final class FeedTables {
     private final Map<Integer, List<PublishedColumn>> uniqueColumns;
     private final Map<Integer, UniqueKeys> uniqueKeysByTableId = new HashMap<>();
 
+    /** The tables with the marker {@link FeedPhase#USE_OPERATIONS} in the current transaction. */
+    private final Set<Integer> operationTableIds;
+
     FeedTables(SortedMap<Integer, PublishedTable> tablesById) {
+        this(tablesById, Set.of());
+    }
+
+    FeedTables(SortedMap<Integer, PublishedTable> tablesById, Set<Integer> operationTableIds) {
+        this.operationTableIds = operationTableIds;
         this.tablesById = tablesById;
         addedKeys = collectColumns(tablesById, PublishedTable::addedKey);
         uniqueColumns = collectColumns(tablesById, PublishedTable::listUniqueColumns);
@@ -70,7 +81,16 @@ final class FeedTables {
                 getTable(change.tableId()).getStatementTable(change.versionIndex()),
                 copyRow(change.oldRow()),
                 copyRow(change.newRow()),
-                part);
+                part,
+                selectRecipients(change));
+    }
+
+    private Recipients selectRecipients(KeyChange change) {
+        boolean usesOperations = operationTableIds.contains(change.tableId());
+        if (change.phase() == FeedPhase.OPERATION) {
+            return usesOperations ? Recipients.SOME_OPERATIONS : Recipients.NO_STREAM;
+        }
+        return usesOperations ? Recipients.ALL_OPERATIONS : Recipients.EVERY_STREAM;
     }
 
     UniqueKeys.Transfer computeTransfer(KeyChange update) {

@@ -10,9 +10,11 @@ import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.commit.slot.UpdateOrder.Part;
 import dev.tidemark.core.memory.MemoryContext;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -70,7 +72,9 @@ final class LargeTransaction implements TransactionCursor {
         visitPhase(
                 FeedPhase.SPLIT_NET_UPDATES,
                 marker -> tables.computeIfPresent(marker.tableId(), (_, table) -> table.withSplitUpdates()));
-        scope = scope.withTables(tables);
+        Set<Integer> operationTableIds = new HashSet<>();
+        visitPhase(FeedPhase.USE_OPERATIONS, marker -> operationTableIds.add(marker.tableId()));
+        scope = scope.withTables(tables, operationTableIds);
         counts = scope.countChanges(timestamp);
     }
 

@@ -30,8 +30,8 @@ final class PartitionChanges implements AutoCloseable {
 
     /** The tables of one window, and where to read them. */
     record Scope(ClusterSource source, Catalog catalog, int partitionCount, FeedTables tables) {
-        Scope withTables(SortedMap<Integer, PublishedTable> tablesById) {
-            return new Scope(source, catalog, partitionCount, new FeedTables(tablesById));
+        Scope withTables(SortedMap<Integer, PublishedTable> tablesById, Set<Integer> operationTableIds) {
+            return new Scope(source, catalog, partitionCount, new FeedTables(tablesById, operationTableIds));
         }
 
         /** Starts to read the changes in {@code (afterTimestamp, timestamp]}, or only those of {@code phase}. */

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.feed;
 
+import dev.tidemark.commit.format.FeedPhase;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.slot.UpdateOrder;
@@ -93,8 +94,8 @@ public final class TransientRowReader {
         Map<Integer, List<Row>> deletedRows = new HashMap<>();
         Map<TableRow, List<Row>> versionsByLastRow = new HashMap<>();
         while (changes.pollChange() instanceof KeyChange change) {
-            if (change.part() == UpdateOrder.Part.DELETION) {
-                // The other part of this update follows, and has both rows too.
+            if (change.part() == UpdateOrder.Part.DELETION || change.phase() == FeedPhase.OPERATION) {
+                // The other part of a split update has both rows too, and an operation repeats other changes.
                 continue;
             }
             List<Row> versions = change.oldRow() instanceof Row oldRow

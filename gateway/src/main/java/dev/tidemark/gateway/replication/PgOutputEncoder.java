@@ -53,6 +53,7 @@ final class PgOutputEncoder {
     private static final class TableState {
         private final PublishedTable table;
         private final Set<Operation> operations = EnumSet.noneOf(Operation.class);
+        private final List<PublishedColumn> key;
         /** The columns of the key whose equal values can be written differently, like 1.5 and 1.50. */
         private final List<PublishedColumn> inexactKey;
 
@@ -67,9 +68,9 @@ final class PgOutputEncoder {
                     .filter(column -> column.missingValue() != null)
                     .mapToLong(column -> Row.estimateValueBytes(column.missingValue()))
                     .sum();
-            inexactKey = table.columns().stream()
-                    .filter(column -> column.isKey()
-                            && !EXACT_KINDS.contains(column.type().kind()))
+            key = table.columns().stream().filter(PublishedColumn::isKey).toList();
+            inexactKey = key.stream()
+                    .filter(column -> !EXACT_KINDS.contains(column.type().kind()))
                     .toList();
             publicationNames.forEach(
                     name -> operations.addAll(table.operationsByPublication().getOrDefault(name, Set.of())));
@@ -97,6 +98,9 @@ final class PgOutputEncoder {
     @Nullable
     Operation selectOperation(FeedChange change) {
         Set<Operation> operations = getState(change.table()).operations;
+        if (!change.recipients().includesStream(Publication.omitsOperations(operations))) {
+            return null;
+        }
         UpdateOrder.Part part = change.part();
         if (part == UpdateOrder.Part.WHOLE || !Publication.omitsOperations(operations)) {
             Operation operation =
@@ -167,7 +171,12 @@ final class PgOutputEncoder {
         if (oldRow != null
                 && (newRow == null
                         || table.hasFullIdentity()
-                        || PublishedTable.changesColumns(state.inexactKey, oldRow, newRow))) {
+                        || PublishedTable.changesColumns(
+                                change.recipients() == FeedChange.Recipients.SOME_OPERATIONS
+                                        ? state.key
+                                        : state.inexactKey,
+                                oldRow,
+                                newRow))) {
             writeTuple(table.hasFullIdentity() ? 'O' : 'K', table, oldRow);
         }
         if (newRow != null) {

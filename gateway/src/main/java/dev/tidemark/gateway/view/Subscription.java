@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.view;
 
 import dev.tidemark.core.Cancellation;
+import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -20,7 +21,6 @@ import dev.tidemark.gateway.cluster.HistoryHold;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.feed.TransientRowReader;
 import dev.tidemark.gateway.read.ClusterSource;
-import dev.tidemark.gateway.view.TransientSource.Step;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.PlanDependencies;
 import dev.tidemark.sql.catalog.RetiredNames;
@@ -34,8 +34,10 @@ import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.PlannedStatement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -94,6 +96,13 @@ public final class Subscription implements UpdateCursor {
             @Nullable Long endTimestamp,
             boolean usesSlot) {}
 
+    /** The states of the tables at one commit timestamp. The last two occur only with transient rows, and the second can repeat. */
+    private enum Step {
+        COMMITTED,
+        ROWS_ADDED,
+        ROWS_REMOVED
+    }
+
     private final Coordinator coordinator;
     private final Cancellation cancellation;
     private final Request request;
@@ -122,6 +131,12 @@ public final class Subscription implements UpdateCursor {
 
     private Deque<Long> windowTimestamps = new ArrayDeque<>();
     private Map<Long, Map<Integer, List<Row>>> transientRowsByTimestamp = Map.of();
+    private Iterator<Map<Integer, List<Update>>> transientStates = Collections.emptyIterator();
+
+    /** The result in the previous state of {@link Step#ROWS_ADDED}, minus the committed one. */
+    private Multiset<Row> transientDiffs = new Multiset<>();
+
+    private long transientDiffBytes;
     private long windowNanos;
     private long reportedProgress = Long.MIN_VALUE;
     private boolean progressIsDue = true;
@@ -152,7 +167,7 @@ public final class Subscription implements UpdateCursor {
         ClusterSource source =
                 coordinator.openSource(cancellation).withCatalog(catalog).withMemory(memory);
         window = new HistoryWindow(source, source::readHistory, listInputs(plan, request.context()), memory);
-        transientSource = new TransientSource(window, catalog);
+        transientSource = new TransientSource(window, catalog, plan, startTimestamp);
         transientReader = new TransientRowReader(
                 source,
                 catalog,
@@ -161,11 +176,11 @@ public final class Subscription implements UpdateCursor {
                 memory);
         Environment environment = QueryEnvironments.create(transientSource, request.context(), cancellation, limits);
         if (!request.sendsSnapshot() && compiled.isStateless()) {
-            dataflow = compiled.resume(environment, Step.COMMITTED.toDataflowTimestamp(startTimestamp));
+            dataflow = compiled.resume(environment, transientSource.getDataflowTimestamp());
             startCheck = Plans.canFail(plan) ? () -> compiled.start(environment, DataflowPlan.Mode.ONE_SHOT) : null;
         } else {
             dataflow = compiled.start(environment, DataflowPlan.Mode.LIVE);
-            pending = dataflow.hydrate(Step.COMMITTED.toDataflowTimestamp(startTimestamp));
+            pending = dataflow.hydrate(transientSource.getDataflowTimestamp());
             discardsPending = !request.sendsSnapshot();
             isSnapshotPending = true;
         }
@@ -248,7 +263,7 @@ public final class Subscription implements UpdateCursor {
                 while (!windowTimestamps.isEmpty() && windowTimestamps.getFirst() <= frontier) {
                     windowTimestamps.removeFirst();
                 }
-                startStep(Step.COMMITTED);
+                startStep(Step.COMMITTED, Map.of());
             }
             if (!appendPendingRows(Objects.requireNonNull(pending), output)) {
                 break;
@@ -265,7 +280,7 @@ public final class Subscription implements UpdateCursor {
             return;
         }
         try (Dataflow check = startCheck.get()) {
-            check.hydrate(Step.COMMITTED.toDataflowTimestamp(frontier)).drain(_ -> {});
+            check.hydrate(transientSource.getDataflowTimestamp()).drain(_ -> {});
             if (check.getErrors().findFirst() instanceof SqlError error) {
                 throw error.toException();
             }
@@ -312,10 +327,10 @@ public final class Subscription implements UpdateCursor {
         windowTimestamps = new ArrayDeque<>(timestamps.headSet(range.endTimestamp(), true));
     }
 
-    private void startStep(Step step) {
+    private void startStep(Step step, Map<Integer, List<Update>> transientUpdates) {
         pendingStep = step;
         discardsPending = step == Step.ROWS_REMOVED;
-        pending = dataflow.advance(step.toDataflowTimestamp(frontier));
+        pending = dataflow.advance(transientSource.advanceState(frontier, transientUpdates));
     }
 
     /** Adds a piece of the changes at the frontier. Returns false if an error follows, which the next call then throws. */
@@ -354,24 +369,44 @@ public final class Subscription implements UpdateCursor {
             pending = null;
             discardsPending = false;
             isSnapshotPending = false;
-            if (pendingStep == Step.ROWS_ADDED) {
-                startStep(Step.ROWS_REMOVED);
-            } else if (pendingStep == Step.COMMITTED
-                    && transientRowsByTimestamp.get(frontier) instanceof Map<Integer, List<Row>> rows) {
-                transientSource.setRows(rows);
-                startStep(Step.ROWS_ADDED);
-            }
+            startNextTransientStep();
         }
         return true;
+    }
+
+    private void startNextTransientStep() {
+        if (pendingStep == Step.COMMITTED
+                && transientRowsByTimestamp.get(frontier) instanceof Map<Integer, List<Row>> rows) {
+            transientStates = transientSource.listStates(rows).iterator();
+        }
+        if (transientStates.hasNext()) {
+            startStep(Step.ROWS_ADDED, transientStates.next());
+        } else if (pendingStep == Step.ROWS_ADDED) {
+            transientDiffs = new Multiset<>();
+            memory.addBytes(-transientDiffBytes);
+            transientDiffBytes = 0;
+            startStep(Step.ROWS_REMOVED, Map.of());
+        }
     }
 
     /** A row that the transient rows add to the result is retracted at once. One that they remove from it stays. */
     private void appendUpdate(Update update, List<Update> output) {
         if (pendingStep == Step.COMMITTED) {
             output.add(createChangeRow(update.row(), update.diff()));
-        } else if (update.diff() > 0) {
-            output.add(createChangeRow(update.row(), update.diff()));
-            output.add(createChangeRow(update.row(), -update.diff()));
+            return;
+        }
+        long previousDiff = transientDiffs.getCount(update.row());
+        long addedCount = Math.min(update.diff(), previousDiff + update.diff());
+        if (addedCount > 0) {
+            output.add(createChangeRow(update.row(), addedCount));
+            output.add(createChangeRow(update.row(), -addedCount));
+        }
+        if (transientStates.hasNext()) {
+            long nextDiff = transientDiffs.add(update.row(), update.diff());
+            long addedBytes =
+                    (previousDiff == 0 ? 1 : nextDiff == 0 ? -1 : 0) * UpdateBatch.estimateHeapBytes(List.of(update));
+            transientDiffBytes += addedBytes;
+            memory.reserveBytes(addedBytes);
         }
     }
 

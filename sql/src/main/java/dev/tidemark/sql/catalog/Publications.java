@@ -2,6 +2,10 @@ package dev.tidemark.sql.catalog;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +84,25 @@ public record Publications(
             }
         }
         return false;
+    }
+
+    /** Returns the operations on {@code table} that publications of only some operations have. */
+    public Set<Publication.Operation> collectSelectedOperations(TableDefinition table) {
+        Set<Publication.Operation> operations = EnumSet.noneOf(Publication.Operation.class);
+        for (Publication publication : byName.values()) {
+            if (Publication.omitsOperations(publication.operations()) && publication.includesTable(table)) {
+                operations.addAll(publication.operations());
+            }
+        }
+        return operations;
+    }
+
+    /** Returns the values of {@link #listKeyColumns} in {@code row} as a key, or its stored key if {@code table} has none. */
+    public static Bytes encodeVisibleKey(TableDefinition table, Row row) {
+        List<Integer> columns = listKeyColumns(table);
+        return columns.isEmpty()
+                ? table.encodePrimaryKey(row)
+                : KeyCodec.encodeRow(Row.of(columns.stream().map(row::get).toArray()));
     }
 
     /** Returns the columns of the primary key that users know, or an empty list if {@code table} has none. */

@@ -1,6 +1,5 @@
 package dev.tidemark.systemtests.feed;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
@@ -110,14 +109,39 @@ class SlotSubscriptionTest {
     }
 
     @Test
-    void selfJoinPairsNoTwoVersionsOfARow() throws Exception {
+    void selfJoinPairsNoTwoVersionsOfARow() throws SQLException {
         executeAll(
                 connection,
-                "BEGIN; INSERT INTO outbox VALUES (1, 7); UPDATE outbox SET order_id = 8; DELETE FROM outbox; COMMIT");
-        List<String> changes = readChanges("SELECT a.order_id, b.order_id FROM outbox a JOIN outbox b USING (id)");
+                "INSERT INTO outbox VALUES (3, 7)",
+                "BEGIN; INSERT INTO outbox VALUES (1, 7), (2, 1); UPDATE outbox SET order_id = 8 WHERE id = 1; DELETE FROM outbox WHERE id < 3;"
+                        + " INSERT INTO outbox VALUES (1, 9); DELETE FROM outbox WHERE id = 1; INSERT INTO outbox VALUES (1, 10); COMMIT");
 
-        assertThat(changes).contains("1 7 7", "1 8 8");
-        expectFailure("K826", () -> assertThat(changes).doesNotContain("1 7 8", "1 8 7"));
+        assertThat(readChanges("SELECT a.order_id, b.order_id FROM outbox a JOIN outbox b USING (id) WHERE id < 3"))
+                .containsExactlyInAnyOrder(
+                        "1 10 10", "1 7 7", "-1 7 7", "1 1 1", "-1 1 1", "1 8 8", "-1 8 8", "1 9 9", "-1 9 9");
+        assertThat(readChanges("SELECT a.order_id FROM outbox a JOIN outbox b ON a.id = b.order_id WHERE b.id = 2"))
+                .containsExactly("1 7", "-1 7", "1 8", "-1 8", "1 9", "-1 9");
+        assertThat(
+                        readChanges(
+                                "SELECT id FROM outbox a WHERE id = 3 AND NOT EXISTS (SELECT FROM outbox b WHERE b.order_id = a.order_id AND b.id < 3)"))
+                .as("a committed result that only the first version removes")
+                .containsExactly("1 3");
+    }
+
+    @Test
+    void selfJoinByAnAddedKeyPairsNoTwoRowsWithThatKey() throws SQLException {
+        executeAll(
+                connection,
+                "CREATE TABLE notes (id int, text text)",
+                "ALTER TABLE notes ADD PRIMARY KEY (id)",
+                "ALTER PUBLICATION events ADD TABLE notes",
+                "SELECT pg_drop_replication_slot('events')",
+                "SELECT * FROM tidemark.create_slot('events', 'events')",
+                "BEGIN; INSERT INTO notes VALUES (1, 'a'); DELETE FROM notes; INSERT INTO notes VALUES (1, 'b'); COMMIT");
+
+        assertThat(readChanges("SELECT a.text, b.text FROM notes a JOIN notes b USING (id)"))
+                .containsExactly("1 b b", "1 a a", "-1 a a");
+        executeAll(connection, "DROP TABLE notes");
     }
 
     /** The first event takes longer than a subscription without a slot spends on one window. */

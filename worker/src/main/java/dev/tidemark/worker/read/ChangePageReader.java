@@ -2,6 +2,7 @@ package dev.tidemark.worker.read;
 
 import com.google.common.primitives.Longs;
 import dev.tidemark.commit.format.FeedPhase;
+import dev.tidemark.commit.format.OperationRows;
 import dev.tidemark.commit.format.StatementChange;
 import dev.tidemark.commit.protocol.ChangePage;
 import dev.tidemark.commit.protocol.ChangePage.KeyChange;
@@ -11,6 +12,7 @@ import dev.tidemark.commit.slot.UpdateOrder.Part;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.worker.partition.PartitionReplica;
 import dev.tidemark.worker.store.Cursor;
@@ -143,9 +145,12 @@ final class ChangePageReader {
         if (tableId != SystemTables.STATEMENT_CHANGES.id()) {
             addNetChange(change.getTimestamp(), tableId, rows[0], rows[1]);
         } else if (rows[1] != null) {
-            StatementChange logged = StatementChange.decodeInsertion(rows[1]);
-            if (request.publishedIds().contains(logged.tableId())) {
-                addStatementChange(change.getTimestamp(), logged);
+            for (StatementChange logged : OperationRows.isOperationRow(rows[1])
+                    ? decodeOperations(change)
+                    : List.of(StatementChange.decodeInsertion(rows[1]))) {
+                if (request.publishedIds().contains(logged.tableId())) {
+                    addStatementChange(change.getTimestamp(), logged);
+                }
             }
         }
         if (isDeferred()) {
@@ -160,6 +165,12 @@ final class ChangePageReader {
         isExhausted = changes.getLength() > request.maxPageBytes()
                 || (++visitCount % VISITS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos > 0);
         return true;
+    }
+
+    private static List<StatementChange> decodeOperations(Cursor change) {
+        List<Update> entry = new ArrayList<>(2);
+        DiffList.forEach(change.readValue(), (row, diff) -> entry.add(new Update(Row.wrapEncoded(row), diff)));
+        return OperationRows.decodeEntry(entry);
     }
 
     private boolean isDeferred() {
@@ -188,7 +199,8 @@ final class ChangePageReader {
     }
 
     private void addStatementChange(long timestamp, StatementChange change) {
-        if (changesColumns(request.addedKeys().get(change.tableId()), change.oldRow(), change.newRow())) {
+        if (change.phase() != FeedPhase.OPERATION
+                && changesColumns(request.addedKeys().get(change.tableId()), change.oldRow(), change.newRow())) {
             if (change.part() != Part.INSERTION) {
                 addStatementRows(timestamp, change, change.oldRow(), null, Part.WHOLE);
             }

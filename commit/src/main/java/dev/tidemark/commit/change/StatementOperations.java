@@ -1,0 +1,302 @@
+package dev.tidemark.commit.change;
+
+import dev.tidemark.commit.format.FeedPhase;
+import dev.tidemark.commit.format.OperationRows;
+import dev.tidemark.commit.format.OperationRows.Section;
+import dev.tidemark.commit.format.RowChange;
+import dev.tidemark.commit.format.StatementChange;
+import dev.tidemark.commit.slot.PublishedTable;
+import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.Multiset;
+import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.Publication;
+import dev.tidemark.sql.catalog.Publication.Operation;
+import dev.tidemark.sql.catalog.Publications;
+import dev.tidemark.sql.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the {@link OperationRows} of a transaction. A publication of only some operations needs them for a table if a statement changes a
+ * primary key, or if one of several writes has outgrown the memory. Not thread-safe.
+ */
+final class StatementOperations {
+    private final List<LiveStatement> statements;
+    private final Supplier<Catalog> catalog;
+    private final MemoryContext memory;
+
+    /** The updates that change a key. They stay in memory, because their order depends on all of them. */
+    private final Map<TableWrite, Multiset<KeyMove>> movesByWrite = new HashMap<>(0);
+
+    /** For each write that has released its updates, the index of its statement if it logs them as halves, and otherwise -1. */
+    private final Map<TableWrite, Integer> loggedIndexes = new HashMap<>(0);
+
+    private record TableWrite(LiveStatement statement, int tableId) {}
+
+    private record KeyMove(Bytes oldKey, Bytes newKey, TableUpdate retraction, TableUpdate addition) {
+        /** Returns the updates that remove this move from those of its statement. */
+        Stream<TableUpdate> streamInverseUpdates() {
+            return Stream.of(retraction.withDiff(1), addition.withDiff(-1));
+        }
+    }
+
+    StatementOperations(List<LiveStatement> statements, Supplier<Catalog> catalog, MemoryContext memory) {
+        this.statements = statements;
+        this.catalog = catalog;
+        this.memory = memory;
+    }
+
+    /** Notes an updated row, and returns whether it changes a key in a way that only a stage can record. */
+    boolean observeRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {
+        if (statement.isDiscarded() || !omitsOperations(statement, table)) {
+            return false;
+        }
+        Bytes oldKey = Publications.encodeVisibleKey(table, oldRow);
+        Bytes newKey = Publications.encodeVisibleKey(table, newRow);
+        if (oldKey.equals(newKey)) {
+            return false;
+        }
+        KeyMove move = new KeyMove(
+                oldKey, newKey, createUpdate(statement, table, oldRow), createUpdate(statement, table, newRow));
+        movesByWrite
+                .computeIfAbsent(new TableWrite(statement, table.id()), _ -> new Multiset<>())
+                .add(move, diff);
+        memory.addBytes(
+                diff * (ChangeRouter.estimateBytes(move.retraction()) + ChangeRouter.estimateBytes(move.addition())));
+        return true;
+    }
+
+    /** Returns whether {@code statement} may change a key of a table whose publication omits operations. */
+    boolean mayChangeKeys(LiveStatement statement) {
+        return statement.listWrittenTables().stream()
+                .anyMatch(table -> omitsOperations(statement, table)
+                        && analyzeWrite(statement, table).mayChangeKey());
+    }
+
+    /**
+     * Returns whether this object must see each update of the released {@code statement} to its target, so that no worker may compute them.
+     * The parameters are those of {@link #findHalf}.
+     */
+    boolean needsAllUpdates(LiveStatement statement, boolean isFinal, boolean mayBeRead) {
+        int tableId = Objects.requireNonNull(statement.getTargetTable()).id();
+        return mayChangeKeys(statement) || findLoggedIndex(statement, tableId, isFinal, mayBeRead) >= 0;
+    }
+
+    /**
+     * Returns the half to stage for an {@code update} that {@code statement} does not keep in memory, if any.
+     *
+     * @param isFinal whether no statement will follow
+     * @param mayBeRead whether a later statement can read the rows of a blind write
+     */
+    @Nullable
+    Update findHalf(LiveStatement statement, TableUpdate update, boolean isFinal, boolean mayBeRead) {
+        int index = findLoggedIndex(statement, update.tableId(), isFinal, mayBeRead);
+        return index < 0 ? null : createHalf(index, update);
+    }
+
+    private int findLoggedIndex(LiveStatement statement, int tableId, boolean isFinal, boolean mayBeRead) {
+        return loggedIndexes.computeIfAbsent(
+                new TableWrite(statement, tableId),
+                _ -> statement.listWrittenTables().stream()
+                                .anyMatch(table ->
+                                        table.id() == tableId && mayNeedHalves(statement, table, isFinal, mayBeRead))
+                        ? statements.indexOf(statement)
+                        : -1);
+    }
+
+    private boolean mayNeedHalves(LiveStatement statement, TableDefinition table, boolean isFinal, boolean mayBeRead) {
+        if (!omitsOperations(statement, table)) {
+            return false;
+        }
+        PossibleWrites possible = analyzeWrite(statement, table);
+        if (Collections.disjoint(
+                possible.operations(), getPublications(statement).collectSelectedOperations(table))) {
+            return false;
+        }
+        List<LiveStatement> writes = StagedStatementChanges.listWrites(statements, table.id());
+        if (!possible.mayChangeKey() && isFinal && writes.size() == 1) {
+            return false;
+        }
+        // Otherwise only blind insertions can follow, and the net changes of insertions are their operations.
+        return mayBeRead
+                || writes.stream()
+                        .anyMatch(write ->
+                                !analyzeWrite(write, table).operations().equals(Set.of(Operation.INSERT)));
+    }
+
+    /** Returns the ids of the tables that need the operations of {@code writes}, and for which all of those are known. */
+    Set<Integer> selectTables(List<TransactionChanges.Write> writes) {
+        Set<Integer> tableIds = new HashSet<>();
+        writes.stream()
+                .filter(write -> write.table() != null)
+                .collect(Collectors.groupingBy(TransactionChanges.Write::tableId))
+                .forEach((tableId, tableWrites) -> {
+                    boolean hidesOperations = tableWrites.size() > 1
+                            && tableWrites.stream().anyMatch(write -> write.allChanges() == null)
+                            && tableWrites.stream()
+                                    .anyMatch(write -> !write.operations().equals(Set.of(Operation.INSERT)));
+                    if (tableWrites.stream()
+                                    .anyMatch(write -> Objects.requireNonNull(write.table())
+                                            .omitsOperations())
+                            && (hidesOperations
+                                    || tableWrites.stream()
+                                            .anyMatch(write -> !getMoves(write).isEmpty()))
+                            && tableWrites.stream().allMatch(this::isKnown)) {
+                        tableIds.add(tableId);
+                    }
+                });
+        return tableIds;
+    }
+
+    /** A publication that was created or altered after a write has released its updates may need those that it has not logged. */
+    private boolean isKnown(TransactionChanges.Write write) {
+        return write.allChanges() != null
+                || hasHalves(write)
+                || Objects.requireNonNull(write.table()).operationsByPublication().values().stream()
+                        .noneMatch(operations -> Publication.omitsOperations(operations)
+                                && !Collections.disjoint(operations, write.operations()));
+    }
+
+    /**
+     * Returns the rows to stage for the result {@code tableIds} of {@link #selectTables}, besides the halves that are staged already.
+     *
+     * @param indexes of the statements
+     */
+    List<Update> listRows(
+            List<TransactionChanges.Write> writes,
+            Set<Integer> tableIds,
+            TransactionChanges changes,
+            Map<LiveStatement, Integer> indexes) {
+        List<Update> rows = new ArrayList<>();
+        tableIds.forEach(tableId -> addChange(
+                rows, 0, Section.BEFORE_HALVES, StatementChange.createMarker(FeedPhase.USE_OPERATIONS, tableId)));
+        for (TransactionChanges.Write write : writes) {
+            if (!tableIds.contains(write.tableId())
+                    || !(write.table() instanceof PublishedTable table)
+                    || (write.allChanges() == null && !hasHalves(write))) {
+                continue;
+            }
+            int index = Objects.requireNonNull(indexes.get(write.statement()));
+            int versionIndex = changes.getVersionIndex(table);
+            List<KeyMove> moves = orderMoves(getMoves(write));
+            List<TableUpdate> inverseUpdates =
+                    moves.stream().flatMap(KeyMove::streamInverseUpdates).toList();
+            List<RowChange> others = List.of();
+            if (write.allChanges() == null) {
+                inverseUpdates.forEach(update -> rows.add(createHalf(index, update)));
+            } else {
+                others = moves.isEmpty()
+                        ? write.allChanges().get()
+                        : StagedStatementChanges.pairUpdates(Stream.concat(
+                                write.statement().getUpdates().stream()
+                                        .filter(update -> update.tableId() == write.tableId()),
+                                inverseUpdates.stream()));
+            }
+            // A move may take the key of a deleted row, and a cascade may change a moved row again.
+            Set<Row> movedRows =
+                    moves.stream().map(move -> move.addition().row()).collect(Collectors.toSet());
+            Map<Boolean, List<RowChange>> byPrecedence = others.stream()
+                    .collect(Collectors.partitioningBy(
+                            change -> change.newRow() == null && !movedRows.contains(change.oldRow())));
+            Section section = write.isCascade() ? Section.AFTER_HALVES : Section.BEFORE_HALVES;
+            Stream.of(
+                            StatementChanges.orderChanges(
+                                    table, versionIndex, byPrecedence.getOrDefault(true, List.of()))
+                                    .stream(),
+                            moves.stream()
+                                    .map(move -> new StatementChange(
+                                            FeedPhase.OPERATION,
+                                            table.id(),
+                                            versionIndex,
+                                            move.retraction().row(),
+                                            move.addition().row())),
+                            StatementChanges.orderChanges(
+                                    table, versionIndex, byPrecedence.getOrDefault(false, List.of()))
+                                    .stream())
+                    .flatMap(part -> part)
+                    .forEach(change -> addChange(rows, index, section, change));
+        }
+        return rows;
+    }
+
+    /** Returns the moves in an order in which each finds its new key free. Those of a cycle have none, and stay changes of their keys. */
+    private static List<KeyMove> orderMoves(Multiset<KeyMove> moves) {
+        Map<Bytes, KeyMove> movesByNewKey = new LinkedHashMap<>();
+        Set<Bytes> oldKeys = new HashSet<>();
+        moves.forEach((move, _) -> {
+            movesByNewKey.put(move.newKey(), move);
+            oldKeys.add(move.oldKey());
+        });
+        List<KeyMove> ordered = new ArrayList<>();
+        for (KeyMove last : List.copyOf(movesByNewKey.values())) {
+            if (!oldKeys.contains(last.newKey())) {
+                for (KeyMove move = last; move != null; move = movesByNewKey.remove(move.oldKey())) {
+                    ordered.add(move);
+                }
+            }
+        }
+        return ordered;
+    }
+
+    private static void addChange(List<Update> rows, int statementIndex, Section section, StatementChange change) {
+        rows.add(new Update(OperationRows.encodeChange(statementIndex, section, rows.size(), change), 1));
+    }
+
+    private static Update createHalf(int statementIndex, TableUpdate update) {
+        return new Update(
+                OperationRows.encodeHalf(
+                        statementIndex, update.tableId(), update.key(), update.row(), update.diff() > 0),
+                Math.abs(update.diff()));
+    }
+
+    private Multiset<KeyMove> getMoves(TransactionChanges.Write write) {
+        Multiset<KeyMove> moves =
+                write.isCascade() ? null : movesByWrite.get(new TableWrite(write.statement(), write.tableId()));
+        return moves == null ? new Multiset<>() : moves;
+    }
+
+    private boolean hasHalves(TransactionChanges.Write write) {
+        return loggedIndexes.getOrDefault(new TableWrite(write.statement(), write.tableId()), -1) >= 0;
+    }
+
+    private static TableUpdate createUpdate(LiveStatement statement, TableDefinition table, Row row) {
+        TableUpdate update = new TableUpdate(table.id(), table.encodePrimaryKey(row), row, 0, false);
+        TableUpdate stored = statement.findUncommittedSchema() instanceof UncommittedSchema schema
+                ? schema.trimUpdate(update)
+                : update;
+        // The estimate of its size must be the same when it is retracted.
+        return new TableUpdate(
+                table.id(), stored.key(), Row.wrapEncoded(stored.row().getEncoded()), 0, false);
+    }
+
+    private static PossibleWrites analyzeWrite(LiveStatement statement, TableDefinition table) {
+        return PossibleWrites.analyzePlan(Objects.requireNonNull(statement.getPlan()), table);
+    }
+
+    private boolean omitsOperations(LiveStatement statement, TableDefinition table) {
+        return getPublications(statement).omitsOperations(table)
+                && catalog.get().hasReached(ClusterVersion.V0_6);
+    }
+
+    private Publications getPublications(LiveStatement statement) {
+        return (statement.findUncommittedSchema() instanceof UncommittedSchema schema
+                        ? schema.planned()
+                        : catalog.get())
+                .getPublications();
+    }
+}
