@@ -4,6 +4,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.sql.value.ValueMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Yields what a mapper adds to its list for each input update, in batches that are bounded in rows and in bytes. The rows that the mapper creates count in a memory context until the next batch is requested. */
 public final class MappingCursor implements UpdateCursor {
     private static final int MIN_COUNTED_BYTES = 4 << 10;
+
+    /** A batch also ends once its mapper has computed and discarded this much, so that a consumer that fails at its first row does so early. */
+    private static final long MAX_COMPUTED_BYTES = 16 << 20;
 
     /** The objects of a row whose values are counted elsewhere. */
     private static final int SHARED_ROW_BYTES = 80;
@@ -66,7 +70,9 @@ public final class MappingCursor implements UpdateCursor {
             batch = nextBatch;
         }
         UpdateBatch output = new UpdateBatch(batch.size() - position);
-        while (position < batch.size() && !output.isFull()) {
+        ValueMeter meter = ValueMeter.getCurrent();
+        long maxAnnouncedBytes = meter.getAnnouncedBytes() + MAX_COMPUTED_BYTES;
+        while (position < batch.size() && !output.isFull() && meter.getAnnouncedBytes() < maxAnnouncedBytes) {
             cancellation.throwIfCancelled();
             Update update = batch.get(position++);
             mapper.accept(update, mapped);

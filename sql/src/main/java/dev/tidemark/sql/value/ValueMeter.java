@@ -41,7 +41,19 @@ public final class ValueMeter {
 
     private long acquiredBytes;
 
+    private long announcedBytes;
+
     private ValueMeter() {}
+
+    /** Returns the meter of the calling thread. */
+    public static ValueMeter getCurrent() {
+        return CURRENT.get();
+    }
+
+    /** Returns the sum of the large allocations that functions have announced on this thread, including those that are freed. */
+    public long getAnnouncedBytes() {
+        return announcedBytes;
+    }
 
     /** Returns the result of {@code function}, which counts until the evaluation that encloses this one ends. */
     public static <A, B, R extends @Nullable Object> R evaluate(BiFunction<A, B, R> function, A first, B second) {
@@ -67,6 +79,7 @@ public final class ValueMeter {
         if (byteCount >= MIN_RESERVED_BYTES) {
             WorkBudget.chargeActive(byteCount / BYTES_PER_STEP);
             ValueMeter meter = CURRENT.get();
+            meter.announcedBytes += byteCount;
             meter.admitBytes(meter.heldBytes + byteCount);
             if (meter.depth == 0) {
                 meter.releaseBytes();

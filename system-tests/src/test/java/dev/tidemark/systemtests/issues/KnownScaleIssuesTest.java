@@ -80,22 +80,6 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
                 "K553", () -> assertThat(readCount).as("requests to the worker").isLessThan(deleteCount / 2.0));
     }
 
-    /** The keys of all rows take 300 GB, and the first one alone exceeds the limit. */
-    @Test
-    void updateFailsAtTheFirstUniqueKeyOverTheLimit() throws Exception {
-        executeAll(
-                client,
-                "CREATE TABLE labels (id int PRIMARY KEY, width int)",
-                "CREATE UNIQUE INDEX ON labels (rpad(id::text, width))",
-                "INSERT INTO labels SELECT generate_series(1, 10000), 10",
-                "SET statement_timeout = '2s'");
-
-        String sqlState = executeForSqlState(client, "UPDATE labels SET width = 30000000");
-
-        assertThat(sqlState).isIn("54000", "57014");
-        expectFailure("K769", () -> assertThat(sqlState).isEqualTo("54000"));
-    }
-
     @Test
     void validationOfAForeignKeyIgnoresUpdatesOfOtherColumns() throws Exception {
         int parentCount = 20_000;

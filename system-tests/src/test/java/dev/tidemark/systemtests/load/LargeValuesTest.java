@@ -38,6 +38,20 @@ class LargeValuesTest extends SingleNodeFixture {
                 8, "SELECT rank() OVER (ORDER BY x) FROM (SELECT repeat('é€' || id, 10000000) x FROM ids) q");
     }
 
+    /** The keys of all rows take 300 GB. */
+    @Test
+    void updateFailsAtTheFirstUniqueKeyOverTheLimit() throws Exception {
+        executeAll(
+                connection,
+                "CREATE TABLE labels (id int PRIMARY KEY, width int)",
+                "CREATE UNIQUE INDEX ON labels (rpad(id::text, width))",
+                "INSERT INTO labels SELECT generate_series(1, 10000), 10");
+
+        assertThat(executeForOutcome(
+                        connection, "SET LOCAL statement_timeout = '20s'; UPDATE labels SET width = 30000000"))
+                .startsWith("54000");
+    }
+
     @Test
     void maximumKeepsOneLargeValue() {
         assertThat(executeForOutcome(
