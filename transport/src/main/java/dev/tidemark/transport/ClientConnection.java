@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class ClientConnection {
     private final NodeAddress target;
     private final NodeAddress route;
     private final Supplier<Preamble> preamble;
+    private final BiConsumer<NodeAddress, VersionRange> versionListener;
     private final @Nullable MutualTls tls;
     private final Bootstrap bootstrap;
     private final EventLoop eventLoop;
@@ -65,10 +67,12 @@ final class ClientConnection {
             boolean isRemote,
             PeerOptions options,
             Supplier<VersionRange> versions,
+            BiConsumer<NodeAddress, VersionRange> versionListener,
             Bootstrap template,
             EventLoop eventLoop,
             LongAdder sentBytes) {
         this.target = target;
+        this.versionListener = versionListener;
         this.preamble = () -> Preamble.create(options, versions.get(), lane);
         this.tls = options.tls();
         this.route = options.routes().getOrDefault(target, target);
@@ -180,7 +184,11 @@ final class ClientConnection {
     }
 
     private void acceptPreamble(Channel created, Preamble peer) {
-        String incompatibility = preamble.get().findIncompatibility(peer);
+        Preamble own = preamble.get();
+        if (own.clusterHash() == peer.clusterHash()) {
+            versionListener.accept(target, peer.versions());
+        }
+        String incompatibility = own.findIncompatibility(peer);
         if (incompatibility != null) {
             close(created, incompatibility);
             return;

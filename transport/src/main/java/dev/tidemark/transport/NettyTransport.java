@@ -1,5 +1,6 @@
 package dev.tidemark.transport;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tidemark.core.VersionRange;
 import dev.tidemark.transport.loop.CarrierLoop;
 import dev.tidemark.transport.loop.CarrierLoopGroup;
@@ -29,6 +30,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Transport} over TCP. Each lane has its own event loops and its own connection to each peer. A message is
@@ -39,10 +42,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
     private static final long TIMER_TICK_MILLIS = 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+    private static final double REFUSAL_MESSAGES_PER_SECOND = 0.1;
     private static final long PREAMBLE_TIMEOUT_MILLIS = 10_000;
 
     private final NodeAddress localAddress;
     private final PeerOptions options;
+    private final Map<NodeAddress, VersionRange> versionsByPeer = new ConcurrentHashMap<>();
+    private final RateLimiter refusalLogLimiter = RateLimiter.create(REFUSAL_MESSAGES_PER_SECOND);
     private volatile VersionRange versions = VersionRange.SUPPORTED;
     private final HandlerRegistry registry = new HandlerRegistry();
     private final Bootstrap clientTemplate = new Bootstrap().channel(Sockets.getChannelType());
@@ -111,6 +118,11 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     /** Refuses new connections with peers that lack {@code clusterVersion}. Throws if this release lacks it. One thread calls it. */
     public void requireVersion(int clusterVersion) {
         versions = versions.startAt(clusterVersion);
+    }
+
+    /** Returns the versions with which {@code peer} last answered a connection under this cluster's name, or null. They are not authenticated. */
+    public @Nullable VersionRange findPeerVersions(NodeAddress peer) {
+        return versionsByPeer.get(peer);
     }
 
     /** Returns the event loops of the interactive lane, which stop when the transport closes. */
@@ -191,6 +203,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                                         isRemote,
                                         options,
                                         () -> versions,
+                                        versionsByPeer::put,
                                         clientTemplate,
                                         callerLoop != null
                                                 ? callerLoop
@@ -211,7 +224,10 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private void acceptConnection(Channel channel, Preamble peer) {
         Preamble own = Preamble.create(options, versions, peer.lane());
         MutualTls tls = options.tls();
-        if (own.findIncompatibility(peer) != null) {
+        if (own.findIncompatibility(peer) instanceof String incompatibility) {
+            if (refusalLogLimiter.tryAcquire()) {
+                LOGGER.warn("refusing a connection from {}: {}", channel.remoteAddress(), incompatibility);
+            }
             channel.writeAndFlush(own.encode()).addListener(ChannelFutureListener.CLOSE);
             return;
         }

@@ -5,6 +5,7 @@ import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.control.StaleCommit;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.core.disk.Volume;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.dataflow.QueryExecutors;
@@ -19,6 +20,7 @@ import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.node.NodeStatus.State;
 import dev.tidemark.server.support.OperatorException;
 import dev.tidemark.transport.NettyTransport;
+import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.WorkerOptions;
 import io.micrometer.core.instrument.Gauge;
@@ -257,6 +259,9 @@ final class NodeServer implements AutoCloseable {
                 log == null ? 0 : log.getState().lastTimestamp(),
                 diskMonitor.getReport());
         if (response == null) {
+            if (!controller.isAccepted()) {
+                checkReleaseIsCurrent();
+            }
             if (logId != null && controller.findReplacementLogId(logId) instanceof String replacementLogId) {
                 directory.checkLogId(replacementLogId);
             }
@@ -295,6 +300,20 @@ final class NodeServer implements AutoCloseable {
                             diskMonitor.computeSpareLogBytes(),
                             System.nanoTime());
             log.allowTruncation(Math.min(response.truncationTimestamp(), archiveLimit));
+        }
+    }
+
+    /** A node with an empty disk learns the cluster version only from the refusals. A minority may have been given a wrong release. */
+    private void checkReleaseIsCurrent() {
+        List<NodeAddress> replicas = controller.getLogReplicas();
+        List<VersionRange> laterVersions = replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(transport.findPeerVersions(replica)))
+                .filter(versions -> versions.min() > VersionRange.SUPPORTED.max())
+                .toList();
+        if (laterVersions.size() > replicas.size() / 2) {
+            throw new OperatorException(
+                    "the log replicas require cluster %s, but this release supports only %s; install a later release",
+                    laterVersions.getFirst(), VersionRange.SUPPORTED);
         }
     }
 

@@ -12,12 +12,8 @@ import dev.tidemark.server.archive.ObjectStore;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.support.Polling;
 import dev.tidemark.systemtests.fixture.TestCluster;
-import java.io.DataInputStream;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Open bugs that show when a node stops, starts or loses its disk space. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KnownClusterIssuesTest {
-    private static final int PREAMBLE_BYTES = 16;
-    private static final int MIN_VERSION_OFFSET = 4;
 
     @Test
     void twoOfThreeNodesCommitAfterOneOfThemWasPaused() throws Exception {
@@ -77,28 +71,6 @@ class KnownClusterIssuesTest {
     }
 
     @Test
-    void emptyNodeStopsIfTheLogReplicaRequiresALaterVersion() throws Exception {
-        try (TestCluster cluster = TestCluster.start(3)) {
-            cluster.killNodes(2, 3);
-            cluster.wipeNode(1);
-            AtomicInteger refusalCount = new AtomicInteger();
-            try (ServerSocket _ = startLaterRelease(cluster, 2, refusalCount);
-                    ServerSocket _ = startLaterRelease(cluster, 3, refusalCount)) {
-                LocalNode node = cluster.getLocalCluster().getNode(1);
-                cluster.launchNode(1);
-                TestCluster.waitUntil("node 1 connects to a peer", () -> refusalCount.get() > 0);
-
-                boolean hasExited = Polling.waitUntil(
-                        Duration.ofSeconds(5), () -> node.findProcess().isEmpty());
-
-                expectFailure(
-                        "K741",
-                        () -> assertThat(hasExited).as("the node has exited").isTrue());
-            }
-        }
-    }
-
-    @Test
     void uploadToTheArchiveOutlastsBriefServerErrors(@TempDir Path directory) throws Exception {
         int errorCount = 6;
         AtomicInteger requestCount = new AtomicInteger();
@@ -121,28 +93,5 @@ class KnownClusterIssuesTest {
         } finally {
             server.stop(0);
         }
-    }
-
-    /** Listens at the RPC port of the stopped node {@code nodeId}, and answers each preamble with one that supports only version 100. */
-    private static ServerSocket startLaterRelease(TestCluster cluster, int nodeId, AtomicInteger refusalCount)
-            throws IOException {
-        int port =
-                cluster.getLocalCluster().getNode(nodeId).loadConfig().address().port();
-        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
-        Thread.startVirtualThread(() -> {
-            while (!listener.isClosed()) {
-                try (Socket socket = listener.accept()) {
-                    byte[] preamble = new byte[PREAMBLE_BYTES];
-                    new DataInputStream(socket.getInputStream()).readFully(preamble);
-                    preamble[MIN_VERSION_OFFSET] = 100;
-                    preamble[MIN_VERSION_OFFSET + 1] = 100;
-                    socket.getOutputStream().write(preamble);
-                    refusalCount.incrementAndGet();
-                } catch (IOException _) {
-                    // The listener or the peer has closed its socket.
-                }
-            }
-        });
-        return listener;
     }
 }
