@@ -64,7 +64,7 @@ final class SlotController {
         Map<String, SlotStatus> statuses = new TreeMap<>();
         feed.slots()
                 .forEach((name, slot) -> statuses.put(
-                        name, new SlotStatus(findOwner(slot.id()), slot.isValid() ? disks.getHeldBytes(name) : 0)));
+                        name, new SlotStatus(findOwner(slot.id()), slot.isValid() ? disks.getHeldBytes(slot) : 0)));
         return new SlotReport(
                 log.getLogId(),
                 state.lastTimestamp(),
@@ -119,10 +119,10 @@ final class SlotController {
         if (valid.isEmpty() || !invalidation.isDone()) {
             return;
         }
-        Slot largest = Collections.max(valid, Comparator.comparingLong(slot -> disks.getHeldBytes(slot.name())));
+        Slot largest = Collections.max(valid, Comparator.comparingLong(disks::getHeldBytes));
         if (Iterables.find(valid, this::precedesOverride, null) instanceof Slot overridden) {
             invalidateSlot(overridden, Slot.Invalidation.FORCE_REJOIN);
-        } else if (disks.getHeldBytes(largest.name()) > computeLimitBytes(state, disks)) {
+        } else if (disks.getHeldBytes(largest) > computeLimitBytes(state, disks)) {
             invalidateSlot(largest, Slot.Invalidation.SIZE_LIMIT);
         } else if (state.getFeed().countRetainedDefinitions(state.catalog(), state.since())
                 > MAX_RETAINED_DEFINITION_COUNT) {

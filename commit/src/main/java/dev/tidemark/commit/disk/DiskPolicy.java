@@ -1,6 +1,7 @@
 package dev.tidemark.commit.disk;
 
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.commit.slot.Slot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -108,10 +109,11 @@ public final class DiskPolicy {
                 .reduce(0, Math::max);
     }
 
-    /** Returns the most history that any worker keeps only because of the slot. */
-    public long getHeldBytes(String slotName) {
+    /** Returns the most history that any worker keeps only because of {@code slot}. A report from before its position may be of another slot with its name. */
+    public long getHeldBytes(Slot slot) {
         return usagesByNodeId.values().stream()
-                .mapToLong(usage -> usage.heldBytesBySlot().getOrDefault(slotName, 0L))
+                .filter(usage -> usage.timestamp() >= slot.restart().timestamp())
+                .mapToLong(usage -> usage.heldBytesBySlot().getOrDefault(slot.name(), 0L))
                 .reduce(0, Math::max);
     }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.commit.control;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,7 +189,7 @@ class SlotControllerTest {
         createSlot("loader");
         cluster.runFor(Duration.ofSeconds(5));
 
-        expectFailure("K577", () -> assertThat(getSlot("loader").invalidation()).isNull());
+        assertThat(getSlot("loader").invalidation()).isNull();
     }
 
     private Slot getSlot(String name) {

@@ -16,6 +16,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -24,6 +25,16 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** Stores objects in a bucket of an S3-compatible server. */
 final class S3Store implements ObjectStore {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CALL_TIMEOUT = ATTEMPT_TIMEOUT.multipliedBy(3);
+
+    /** A download may share a slow link, so it fails mainly if no byte arrives for {@link #ATTEMPT_TIMEOUT}. */
+    private static final Duration DOWNLOAD_TIMEOUT = Duration.ofHours(1);
+
+    /** With {@link #BACKOFF}, the attempts span 6 to 12 s. One request that fails discards a whole base backup. */
+    private static final int MAX_ATTEMPT_COUNT = 9;
+
+    private static final BackoffStrategy BACKOFF =
+            BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(200), Duration.ofSeconds(2));
 
     private final S3Client client;
     private final String bucket;
@@ -47,8 +58,13 @@ final class S3Store implements ObjectStore {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        .retryStrategy(retries -> retries.maxAttempts(MAX_ATTEMPT_COUNT)
+                                .backoffStrategy(BACKOFF)
+                                .throttlingBackoffStrategy(BACKOFF))
+                        .apiCallTimeout(CALL_TIMEOUT)
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
                 .httpClientBuilder(Apache5HttpClient.builder()
+                        .socketTimeout(ATTEMPT_TIMEOUT)
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useSystemPropertyValues(false)
                                 .useEnvironmentVariableValues(false)
@@ -64,9 +80,11 @@ final class S3Store implements ObjectStore {
 
     @Override
     public byte[] readObject(String key) throws IOException {
-        return callServer(
-                () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + key))
-                        .asByteArrayUnsafe());
+        return callServer(() -> client.getObjectAsBytes(request -> request.bucket(bucket)
+                        .key(prefix + key)
+                        .overrideConfiguration(timeouts ->
+                                timeouts.apiCallTimeout(DOWNLOAD_TIMEOUT).apiCallAttemptTimeout(DOWNLOAD_TIMEOUT)))
+                .asByteArrayUnsafe());
     }
 
     @Override

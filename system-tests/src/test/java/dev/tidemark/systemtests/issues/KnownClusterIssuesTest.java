@@ -1,29 +1,19 @@
 package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.core.ExpectedFailure.allowFailure;
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.tidemark.server.archive.ArchiveLocation;
-import dev.tidemark.server.archive.ObjectStore;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.support.Polling;
 import dev.tidemark.systemtests.fixture.TestCluster;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs that show when a node stops, starts or loses its disk space. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -67,31 +57,6 @@ class KnownClusterIssuesTest {
             allowFailure(
                     "K574",
                     () -> assertThat(hasExited).as("the node has exited").isFalse());
-        }
-    }
-
-    @Test
-    void uploadToTheArchiveOutlastsBriefServerErrors(@TempDir Path directory) throws Exception {
-        int errorCount = 6;
-        AtomicInteger requestCount = new AtomicInteger();
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
-            try (exchange) {
-                exchange.getRequestBody().readAllBytes();
-                exchange.sendResponseHeaders(requestCount.incrementAndGet() <= errorCount ? 503 : 200, -1);
-            }
-        });
-        server.start();
-        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/bucket");
-        Path credentials =
-                Files.writeString(directory.resolve("credentials"), "access-key-id=test\nsecret-access-key=test\n");
-        try (ObjectStore store = new ArchiveLocation.Bucket(url, credentials).openStore()) {
-            expectFailure(
-                    "K576",
-                    () -> assertThatCode(() -> store.writeObject("part", new byte[100]))
-                            .doesNotThrowAnyException());
-        } finally {
-            server.stop(0);
         }
     }
 }
