@@ -274,7 +274,7 @@ final class ChangeRouter implements LiveStatement.ChangeListener {
 
     /** Returns whether workers may evaluate the remaining rows of {@code statement}, whose updates this router then does not see. */
     boolean mayEvaluateOnWorkers(LiveStatement statement) {
-        return statement.isOnlyStaged() && !operations.needsAllUpdates(statement, complete, spilledWrites != null);
+        return statement.isOnlyStaged() && !operations.needsAllUpdates(statement);
     }
 
     private void releaseUpdate(LiveStatement statement, TableUpdate update) {

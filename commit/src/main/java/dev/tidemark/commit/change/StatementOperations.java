@@ -17,10 +17,13 @@ import dev.tidemark.sql.catalog.Publication;
 import dev.tidemark.sql.catalog.Publication.Operation;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.TableDefinition;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +46,11 @@ final class StatementOperations {
     /** The updates that change a key. They stay in memory, because their order depends on all of them. */
     private final Map<TableWrite, Multiset<KeyMove>> movesByWrite = new HashMap<>(0);
 
-    /** For each write that has released its updates, the index of its statement if it logs them as halves, and otherwise -1. */
-    private final Map<TableWrite, Integer> loggedIndexes = new HashMap<>(0);
+    /** For each statement that has released its updates. It is decided once, because a table needs all its halves or none. */
+    private final Map<LiveStatement, HalfLog> logsByStatement = new IdentityHashMap<>(0);
+
+    /** The statement at {@code index} logs its updates of {@code tableIds} as halves. */
+    private record HalfLog(int index, IntSet tableIds) {}
 
     private record TableWrite(LiveStatement statement, int tableId) {}
 
@@ -88,13 +94,11 @@ final class StatementOperations {
                         && analyzeWrite(statement, table).mayChangeKey());
     }
 
-    /**
-     * Returns whether this object must see each update of the released {@code statement} to its target, so that no worker may compute them.
-     * The parameters are those of {@link #findHalf}.
-     */
-    boolean needsAllUpdates(LiveStatement statement, boolean isFinal, boolean mayBeRead) {
-        int tableId = Objects.requireNonNull(statement.getTargetTable()).id();
-        return mayChangeKeys(statement) || findLoggedIndex(statement, tableId, isFinal, mayBeRead) >= 0;
+    /** Returns whether this object must see each update of the released {@code statement}, so that no worker may compute them. */
+    boolean needsAllUpdates(LiveStatement statement) {
+        return mayChangeKeys(statement)
+                || (logsByStatement.get(statement) instanceof HalfLog log
+                        && !log.tableIds().isEmpty());
     }
 
     /**
@@ -105,18 +109,16 @@ final class StatementOperations {
      */
     @Nullable
     Update findHalf(LiveStatement statement, TableUpdate update, boolean isFinal, boolean mayBeRead) {
-        int index = findLoggedIndex(statement, update.tableId(), isFinal, mayBeRead);
-        return index < 0 ? null : createHalf(index, update);
-    }
-
-    private int findLoggedIndex(LiveStatement statement, int tableId, boolean isFinal, boolean mayBeRead) {
-        return loggedIndexes.computeIfAbsent(
-                new TableWrite(statement, tableId),
-                _ -> statement.listWrittenTables().stream()
-                                .anyMatch(table ->
-                                        table.id() == tableId && mayNeedHalves(statement, table, isFinal, mayBeRead))
-                        ? statements.indexOf(statement)
-                        : -1);
+        HalfLog log = logsByStatement.get(statement);
+        if (log == null) {
+            log = new HalfLog(
+                    statements.lastIndexOf(statement),
+                    IntOpenHashSet.toSet(statement.listWrittenTables().stream()
+                            .filter(table -> mayNeedHalves(statement, table, isFinal, mayBeRead))
+                            .mapToInt(TableDefinition::id)));
+            logsByStatement.put(statement, log);
+        }
+        return log.tableIds().contains(update.tableId()) ? createHalf(log.index(), update) : null;
     }
 
     private boolean mayNeedHalves(LiveStatement statement, TableDefinition table, boolean isFinal, boolean mayBeRead) {
@@ -271,7 +273,8 @@ final class StatementOperations {
     }
 
     private boolean hasHalves(TransactionChanges.Write write) {
-        return loggedIndexes.getOrDefault(new TableWrite(write.statement(), write.tableId()), -1) >= 0;
+        return logsByStatement.get(write.statement()) instanceof HalfLog log
+                && log.tableIds().contains(write.tableId());
     }
 
     private static TableUpdate createUpdate(LiveStatement statement, TableDefinition table, Row row) {
