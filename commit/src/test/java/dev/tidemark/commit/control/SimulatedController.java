@@ -8,6 +8,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
+import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
@@ -145,7 +146,10 @@ final class SimulatedController implements ControlledLog, SequencerClock {
             proposalListener.accept(state.topology(), next);
             proposedTopology = next;
         }
-        state = hasMajority ? state.apply(record) : state;
+        ControlRecord appended = record instanceof ControlRecord.SlotChanged(SlotChange change)
+                ? new ControlRecord.SlotChanged(change.withTimestamp(state.lastTimestamp() + 1))
+                : record;
+        state = hasMajority ? state.apply(appended) : state;
         if (state.topology().version() == topologies.size()) {
             topologies.add(state.topology());
         }
