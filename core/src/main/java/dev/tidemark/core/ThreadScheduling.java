@@ -23,6 +23,9 @@ public final class ThreadScheduling {
     /** A third of the normal weight. With much less, a preempted thread would delay safepoints and staged commits. */
     public static final int BULK_NICE_INCREMENT = 5;
 
+    /** Two thirds of the normal weight. */
+    public static final int PRIORITY_BULK_NICE_INCREMENT = 2;
+
     /** The C library has a function for {@code sched_setattr} only since glibc 2.41. */
     private static final @Nullable Long SCHED_SETATTR =
             Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
@@ -49,6 +52,11 @@ public final class ThreadScheduling {
     /** For threads that scan, sort or merge. */
     public static void markBulk() {
         setAttributes(BULK_SLICE, BULK_NICE_INCREMENT);
+    }
+
+    /** For threads that scan or sort for a short statement, or for one that must keep up with other writes. */
+    public static void markPriorityBulk() {
+        setAttributes(BULK_SLICE, PRIORITY_BULK_NICE_INCREMENT);
     }
 
     /** Keeps the policy and the nice value of the process as the base. A refusal affects only speed, and is ignored. */

@@ -62,6 +62,9 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
     private static final int QUEUED_CHECKS_PER_BACKLOG_LEVEL = 256;
+    /** No read passes through the layers of a keyspace while it is being built, so more of them may wait for their merge. */
+    private static final int BUILD_BACKLOG_DIVISOR = 4;
+
     private static final long MAX_LOG_LAG_ON_FULL_DISK_MICROS = TimeUnit.SECONDS.toMicros(10);
     /** The log retains the writes since the last checkpoint, which are about this much in 10 s of a bulk load. */
     private static final long LOW_SPACE_ALLOWANCE_BYTES = 256 << 20;
@@ -111,7 +114,13 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 pools,
                 this::listPeers);
         reads = new ReadService(
-                this, waiters, options.threadCount(), options.memoryBytes(), options.statementMemory(), meters);
+                this,
+                waiters,
+                options.threadCount(),
+                options.memoryBytes(),
+                options.statementMemory(),
+                pools.getBulkThrottle(),
+                meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }
 
@@ -281,7 +290,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 .sum();
         return replicas.stream()
                 .flatMap(replica -> replica.getKeyspaces().stream())
-                .mapToInt(Keyspace::getBacklogLevel)
+                .mapToInt(keyspace -> keyspace.getBacklogLevel() / (keyspace.isBuilding() ? BUILD_BACKLOG_DIVISOR : 1))
                 .reduce(checkCount / QUEUED_CHECKS_PER_BACKLOG_LEVEL, Math::max);
     }
 

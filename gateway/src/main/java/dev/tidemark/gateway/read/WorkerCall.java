@@ -62,7 +62,13 @@ final class WorkerCall implements AutoCloseable {
     /** Consuming a larger page would delay the other sessions of the event loop. */
     private static final long MAX_LOOP_PAGE_BYTES = 128 << 10;
 
-    private static final long BULK_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MIN_BULK_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_BULK_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Where scans queue on every replica, hedges would only multiply the pages. The delay is thus at least this many latencies. */
+    private static final int BULK_HEDGE_LATENCY_FACTOR = 3;
+
+    private static final int PAGE_LATENCY_DECAY_DIVISOR = 16;
     static final long CANCELLATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Context context;
@@ -80,6 +86,9 @@ final class WorkerCall implements AutoCloseable {
     private long expectedPageBytes;
     private boolean isBulk;
     private long hedgeNanos;
+
+    /** About the longest latency of the recent pages. */
+    private long pageLatencyNanos;
 
     /** Sends the request for {@code cursors} to one worker. */
     interface Sender {
@@ -234,8 +243,11 @@ final class WorkerCall implements AutoCloseable {
     }
 
     private void acceptRows(Attempt attempt, WorkerProtocol.Rows rows) {
-        if (!isBulk) {
-            context.chooser().recordLatency(attempt.endNanos - attempt.startNanos);
+        long latencyNanos = attempt.endNanos - attempt.startNanos;
+        if (isBulk) {
+            pageLatencyNanos = Math.max(latencyNanos, pageLatencyNanos - pageLatencyNanos / PAGE_LATENCY_DECAY_DIVISOR);
+        } else {
+            context.chooser().recordLatency(latencyNanos);
         }
         for (Page page : attempt.pages) {
             removePage(page);
@@ -421,7 +433,12 @@ final class WorkerCall implements AutoCloseable {
     }
 
     private long getHedgeDelayNanos() {
-        return isBulk ? BULK_HEDGE_DELAY_NANOS : context.chooser().getHedgeDelayNanos();
+        return isBulk
+                ? Math.clamp(
+                        BULK_HEDGE_LATENCY_FACTOR * pageLatencyNanos,
+                        MIN_BULK_HEDGE_DELAY_NANOS,
+                        MAX_BULK_HEDGE_DELAY_NANOS)
+                : context.chooser().getHedgeDelayNanos();
     }
 
     private boolean areCurrent(List<Page> answeredPages) {

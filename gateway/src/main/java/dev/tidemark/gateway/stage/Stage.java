@@ -242,13 +242,13 @@ public final class Stage {
     /** The first replica of a partition may be ready long before the others, because each worker prepares its partitions in turn. */
     private void awaitRangePreparation(ClusterSource source) {
         long startNanos = cluster.platform().getNanos();
-        if (startPreparation(true).awaitWorkers(cancellation.get())) {
+        if (startPreparation(true).awaitMajorities(cancellation.get())) {
             return;
         }
         awaitFirstReplicas(source, ContiguousSet.closedOpen(0, partitionCount));
         long durationSeconds = TimeUnit.NANOSECONDS.toSeconds(cluster.platform().getNanos() - startNanos);
         for (long count = 0; count < 2 * durationSeconds; count++) {
-            if (startPreparation(true).awaitWorkers(cancellation.get())) {
+            if (startPreparation(true).awaitMajorities(cancellation.get())) {
                 return;
             }
         }
@@ -308,7 +308,7 @@ public final class Stage {
     }
 
     private StagePreparation startPreparation(boolean includesPartialBatches) {
-        return new StagePreparation(
+        return StagePreparation.sendRequest(
                 stages.workers(), new WorkerProtocol.PrepareStage(id, chunkTimestamp, null, includesPartialBatches));
     }
 

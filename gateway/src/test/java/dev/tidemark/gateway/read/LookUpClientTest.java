@@ -73,35 +73,6 @@ class LookUpClientTest implements Transport {
         }
     }
 
-    private static final class ManualClock implements Platform {
-        private long nowNanos;
-
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public void sleep(long nanos, Cancellation cancellation) {
-            throw new AssertionError("a look-up does not sleep");
-        }
-
-        @Override
-        public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
-            cancellation.await(future);
-        }
-
-        @Override
-        public long generateRandom() {
-            return 0;
-        }
-
-        @Override
-        public void runInBackground(Runnable task) {
-            task.run();
-        }
-    }
-
     @AfterEach
     void stopLoops() {
         loops.close();
@@ -249,7 +220,7 @@ class LookUpClientTest implements Transport {
     }
 
     /** Each group has two partitions, and its workers share another host than the gateway's. */
-    private static Topology createTopology(int groupCount) {
+    static Topology createTopology(int groupCount) {
         return new Topology(
                 groupCount,
                 IntStream.rangeClosed(1, REPLICA_COUNT * groupCount)

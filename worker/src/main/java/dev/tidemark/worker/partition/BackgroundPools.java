@@ -1,9 +1,12 @@
 package dev.tidemark.worker.partition;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.disk.Volume;
 import dev.tidemark.core.memory.MemoryPool;
 import dev.tidemark.worker.store.BackgroundThrottle;
+import dev.tidemark.worker.store.BulkThrottle;
 import dev.tidemark.worker.store.DiskSpace;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +31,9 @@ public final class BackgroundPools implements AutoCloseable {
     /** A commit may wait for a smaller sort, which must therefore not queue behind those of other stages. */
     private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
 
+    /** A statement that deletes a smaller range is probably an expiry, which must keep up with the inserts. */
+    private static final long MAX_PRIORITY_RANGE_ROW_COUNT = 250_000;
+
     private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
     private static final long EXPEDITED_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,12 +43,16 @@ public final class BackgroundPools implements AutoCloseable {
     /** The share of the worker's memory for each thread of a pool, which may hold several copies of the largest row. */
     private static final long THREAD_MEMORY_BYTES = 48 << 20;
 
+    private static final OperatingSystemMXBean OPERATING_SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
     private final ExecutorService apply;
     private final ExecutorService smallSorts;
     private final ResizablePool largeSorts;
     /** Writes memtables to the page cache. It never syncs, so the apply thread does not wait behind the write-back of a large run. */
     final ExecutorService flushes;
 
+    private final ExecutorService rangeSums;
     private final ExecutorService checkpoints;
     private final ExecutorService smallMerges;
     private final ExecutorService largeMerges;
@@ -53,6 +63,7 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService checks;
 
     final BackgroundThrottle throttle;
+    private final BulkThrottle bulkThrottle;
     final MemoryPool statementMemory;
     private final DiskSpace diskSpace;
     private final long memoryBytes;
@@ -74,17 +85,19 @@ public final class BackgroundPools implements AutoCloseable {
         this.apply = Executors.newFixedThreadPool(
                 threadCount,
                 Thread.ofPlatform().name("worker-apply-", 0).daemon().factory());
-        this.smallSorts = createBulkPool("worker-small-sort-", Math.max(2, threadCount));
+        this.smallSorts = createPriorityPool("worker-small-sort-", Math.max(2, threadCount));
+        this.rangeSums = createPriorityPool("worker-range-", Math.max(2, threadCount));
         this.largeSorts = new ResizablePool("worker-stage-", Math.max(2, threadCount), LIMITED_SORT_THREAD_DIVISOR);
         this.flushes = createBulkPool("worker-flush-", 2);
         this.checkpoints = createBulkPool("worker-checkpoint-", 2);
         this.smallMerges = createBulkPool("worker-small-merge-", Math.max(1, threadCount / 2));
         this.largeMerges = createBulkPool("worker-large-merge-", Math.max(1, threadCount / 3));
         this.builds = createBulkPool("worker-build-", Math.max(1, threadCount / 2));
-        this.catchUps = createBulkPool("worker-catch-up-", Math.max(2, threadCount / 3));
+        this.catchUps = createPriorityPool("worker-catch-up-", Math.max(2, threadCount / 3));
         this.deletions = createBulkPool("worker-deletion-", Math.max(1, threadCount / 3));
         this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
         this.throttle = new BackgroundThrottle(processorCount);
+        this.bulkThrottle = new BulkThrottle(processorCount, System.nanoTime());
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
@@ -97,6 +110,11 @@ public final class BackgroundPools implements AutoCloseable {
 
     public DiskSpace getDiskSpace() {
         return diskSpace;
+    }
+
+    /** Returns the limit that long scans share with builds. */
+    public BulkThrottle getBulkThrottle() {
+        return bulkThrottle;
     }
 
     /** Returns the threads that apply a large entry to several replicas at once. */
@@ -143,6 +161,7 @@ public final class BackgroundPools implements AutoCloseable {
     public void setForegroundLoad(boolean isPresent, int backlogLevel) {
         hasForegroundLoad = isPresent;
         throttle.updateLimit(isPresent, backlogLevel);
+        bulkThrottle.updateLimit(isPresent, OPERATING_SYSTEM::getCpuLoad, System.nanoTime());
         // The apply thread would block once the queued sorts have reserved all of their memory.
         largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
     }
@@ -151,7 +170,18 @@ public final class BackgroundPools implements AutoCloseable {
     @Override
     public void close() {
         largeSorts.close();
-        List.of(apply, smallSorts, flushes, checkpoints, smallMerges, largeMerges, builds, catchUps, deletions, checks)
+        List.of(
+                        apply,
+                        smallSorts,
+                        rangeSums,
+                        flushes,
+                        checkpoints,
+                        smallMerges,
+                        largeMerges,
+                        builds,
+                        catchUps,
+                        deletions,
+                        checks)
                 .forEach(ExecutorService::close);
     }
 
@@ -196,6 +226,11 @@ public final class BackgroundPools implements AutoCloseable {
         return inputBytes <= MAX_SMALL_SORT_BYTES ? smallSorts : largeSorts;
     }
 
+    /** Returns the threads that add up the {@code rowCount} rows of one partition that a range deletion removes from aggregates. */
+    Executor getRangeSumPool(long rowCount) {
+        return rowCount <= MAX_PRIORITY_RANGE_ROW_COUNT ? rangeSums : largeSorts;
+    }
+
     Executor getMergePool(long inputBytes) {
         return inputBytes <= MAX_SMALL_MERGE_BYTES ? smallMerges : largeMerges;
     }
@@ -233,6 +268,10 @@ public final class BackgroundPools implements AutoCloseable {
         int permits = (int) Math.min(SORT_MEMORY_FACTOR * byteCount, chunkMemoryBytes);
         chunkMemory.acquireUninterruptibly(permits);
         return () -> chunkMemory.release(permits);
+    }
+
+    private static ExecutorService createPriorityPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(threadCount, BulkThreads.createPriorityFactory(namePrefix));
     }
 
     private static ExecutorService createBulkPool(String namePrefix, int threadCount) {

@@ -136,9 +136,7 @@ final class DerivedKeyspaceUpdater {
             return;
         }
         derived.getKeyspace().setQueuedBuildTimestamp(timestamp);
-        tasks.executeWithOwnedRuns(
-                tasks.pools().getBuildPool(),
-                () -> createBuilder(table, derived).buildBaseLayer(timestamp));
+        tasks.executeBuild(() -> createBuilder(table, derived).buildBaseLayer(timestamp));
     }
 
     /** Starts the catch-ups that can start, up to the applied {@code timestamp}, and returns whether there were any. */

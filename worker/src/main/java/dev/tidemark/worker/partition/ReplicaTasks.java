@@ -8,6 +8,7 @@ import dev.tidemark.worker.store.DiskFullException;
 import dev.tidemark.worker.store.DiskSpace;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
+import dev.tidemark.worker.store.Throttle;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -42,25 +43,34 @@ record ReplicaTasks(
 
     /** Like {@link #executeWithOwnedRuns}, for a {@code task} that no statement waits for. */
     void executeThrottled(Executor pool, Runnable task) {
+        executeThrottled(pools.throttle, pool, task);
+    }
+
+    /** Like {@link #executeWithOwnedRuns}, for the {@code build} of an index or aggregate, which shares its limit with long scans. */
+    void executeBuild(Runnable build) {
+        executeThrottled(pools.getBulkThrottle(), pools.getBuildPool(), build);
+    }
+
+    /** Calls {@code action} within the limit of the {@link BackgroundThrottle}, except while {@code isUrgent} or while disk space is low. */
+    <T, X extends Throwable> T callThrottled(BooleanSupplier isUrgent, ScopedValue.CallableOp<T, X> action) throws X {
+        return pools.throttle.callThrottled(() -> isUrgent.getAsBoolean() || areAllTasksUrgent(), action);
+    }
+
+    void executeMerge(Keyspace.Compaction merge) {
+        executeThrottled(pools.getMergePool(merge.inputBytes()), merge::run);
+    }
+
+    private void executeThrottled(Throttle throttle, Executor pool, Runnable task) {
         executeWithOwnedRuns(
                 pool,
-                () -> callThrottled(() -> false, () -> {
+                () -> throttle.callThrottled(this::areAllTasksUrgent, () -> {
                     task.run();
                     return true;
                 }));
     }
 
-    /** Calls {@code action} within the limit of the {@link BackgroundThrottle}, except while {@code isUrgent} or while disk space is low. */
-    <T, X extends Throwable> T callThrottled(BooleanSupplier isUrgent, ScopedValue.CallableOp<T, X> action) throws X {
-        return pools.throttle.callThrottled(
-                () -> isUrgent.getAsBoolean()
-                        || directory.isClosed()
-                        || directory.getSpace().getPressure() != DiskSpace.Pressure.NONE,
-                action);
-    }
-
-    void executeMerge(Keyspace.Compaction merge) {
-        executeThrottled(pools.getMergePool(merge.inputBytes()), merge::run);
+    private boolean areAllTasksUrgent() {
+        return directory.isClosed() || directory.getSpace().getPressure() != DiskSpace.Pressure.NONE;
     }
 
     private <T> CompletableFuture<T> submitTask(Executor pool, RunDirectory.@Nullable Pin pin, Callable<T> task) {

@@ -76,7 +76,8 @@ final class StagedRange {
             return;
         }
         RangeRows rows = new RangeRows(table, entry.createDeletion(table, 0), entry.snapshotTimestamp());
-        Executor pool = tasks.pools().getSortPool(mayBeSmall ? 0 : Long.MAX_VALUE);
+        Executor pool =
+                mayBeSmall ? tasks.pools().getSortPool(0) : tasks.pools().getRangeSumPool(entry.rowCount());
         preparation = tasks.submitTask(pool, () -> {
             try (rows) {
                 Prepared small = mayBeSmall ? collectRows(rows) : null;

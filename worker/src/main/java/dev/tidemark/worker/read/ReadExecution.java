@@ -109,10 +109,6 @@ final class ReadExecution {
         return !page.mayHaveCostlyRows() && page.getByteCount() <= MAX_QUEUED_PAGE_BYTES;
     }
 
-    boolean evaluatesWrite() {
-        return request.write() != null;
-    }
-
     WorkerProtocol.Rows buildResponse() {
         WorkerProtocol.Rows rows = page.buildResponse(List.copyOf(unfinished));
         if (request.write() == null) {

@@ -25,7 +25,9 @@ import dev.tidemark.transport.ResponseBudget;
 import dev.tidemark.worker.partition.BackgroundPools;
 import dev.tidemark.worker.partition.BulkThreads;
 import dev.tidemark.worker.partition.PartitionReplica;
-import dev.tidemark.worker.partition.ResizablePool;
+import dev.tidemark.worker.read.PageScheduler.Kind;
+import dev.tidemark.worker.store.BulkThrottle;
+import dev.tidemark.worker.store.Throttle;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,14 +35,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -51,7 +50,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Schedules reads. A first page starts on the thread that received or released it, so a small read needs no hand-off. If
- * that short slice is not enough it moves to a pool. Look-ups and scans have separate pools, so neither delays the other.
+ * that short slice is not enough it moves to the pool of look-ups, or to the {@link PageScheduler}, so that neither delays the other.
  */
 public final class ReadService implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReadService.class);
@@ -60,12 +59,12 @@ public final class ReadService implements AutoCloseable {
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_INLINE_KEY_COUNT = 256;
     private static final int MAX_INLINE_VISIT_COUNT = 512;
-    private static final int LIMITED_WRITE_SCAN_THREAD_DIVISOR = 8;
+
+    /** More keys belong to a large statement, whose pages must not queue with those of small ones. */
+    private static final int MAX_LOOK_UP_KEY_COUNT = 1024;
 
     /** With this many small reads between two calls of {@link #sampleLoad}, bulk work yields to them. */
     private static final int MIN_FOREGROUND_READ_COUNT = 20;
-
-    private static final int MAX_QUEUED_READS = 4096;
 
     /** Pages that are not yet sent may take the worker's memory divided by this. */
     private static final int RESPONSE_MEMORY_DIVISOR = 8;
@@ -77,8 +76,10 @@ public final class ReadService implements AutoCloseable {
     private final FrontierWaiters waiters;
     private final PageFaultMonitor pageFaults;
     private final ExecutorService lookUpPool;
-    private final ExecutorService scanPool;
-    private final ResizablePool writeScanPool;
+    private final PageScheduler scheduler;
+    /** The validation of a whole stage is not divided into pages, so it would block the scheduler's threads. */
+    private final ExecutorService validationPool;
+
     private final LongAdder smallReadCount = new LongAdder();
     private final ResponseBudget<WorkerProtocol.ReadResponse> responseBudget;
     private final Counter readCounter;
@@ -91,6 +92,7 @@ public final class ReadService implements AutoCloseable {
             int processorCount,
             long memoryBytes,
             MemoryPool statementMemory,
+            Throttle scanThrottle,
             MeterRegistry meters) {
         this(
                 replicas,
@@ -98,6 +100,7 @@ public final class ReadService implements AutoCloseable {
                 processorCount,
                 memoryBytes,
                 statementMemory,
+                scanThrottle,
                 meters,
                 PageFaultMonitor::readProcessFaultCount);
     }
@@ -108,6 +111,7 @@ public final class ReadService implements AutoCloseable {
             int processorCount,
             long memoryBytes,
             MemoryPool statementMemory,
+            Throttle scanThrottle,
             MeterRegistry meters,
             LongSupplier faultCounter) {
         int threadCount = BackgroundPools.limitThreadCount(processorCount, memoryBytes);
@@ -117,11 +121,11 @@ public final class ReadService implements AutoCloseable {
         this.replicas = replicas;
         this.statementMemory = statementMemory;
         this.waiters = waiters;
-        this.lookUpPool = createPool(
+        this.lookUpPool = PageScheduler.createPool(
                 Thread.ofPlatform().name("worker-look-up-", 0).daemon().factory(), Math.max(2, threadCount));
-        this.scanPool = createPool(BulkThreads.createFactory("worker-scan-"), Math.max(2, threadCount));
-        this.writeScanPool =
-                new ResizablePool("worker-write-scan-", Math.max(2, threadCount), LIMITED_WRITE_SCAN_THREAD_DIVISOR);
+        this.scheduler = new PageScheduler(Math.max(2, threadCount), scanThrottle, BulkThrottle::readThreadCpuNanos);
+        this.validationPool =
+                PageScheduler.createPool(BulkThreads.createFactory("worker-validation-"), Math.max(2, threadCount));
         this.readCounter = meters.counter("tidemark.worker.reads");
         this.scannedRowCounter = meters.counter("tidemark.worker.rows.scanned");
         this.refusalCounter = meters.counter("tidemark.worker.reads.refused");
@@ -242,7 +246,7 @@ public final class ReadService implements AutoCloseable {
                 newestTimestamp,
                 replica -> StageValidator.validateStage(replica, request)));
         // A repeated validation is short, and may run while other commits are deferred.
-        Executor pool = request.afterTimestamp() == 0 ? scanPool : lookUpPool;
+        Executor pool = request.afterTimestamp() == 0 ? validationPool : lookUpPool;
         runGuarded(response, () -> {
             checkServing(request.partition());
             runWhenApplied(
@@ -268,7 +272,11 @@ public final class ReadService implements AutoCloseable {
             runWhenApplied(
                     request.timestamp(),
                     response,
-                    () -> enqueueRequest(writeScanPool, Cancellation::new, response, count));
+                    () -> enqueueRequest(
+                            scheduler.getExecutor(Kind.WRITE_SCAN, request.timestamp()),
+                            Cancellation::new,
+                            response,
+                            count));
         });
         return response;
     }
@@ -281,7 +289,8 @@ public final class ReadService implements AutoCloseable {
         runGuarded(response, () -> {
             checkServing(request.cursor().partition());
             // The consumer paces the pages of changes, but nothing paces a count.
-            Executor pool = request.maxPageBytes() == 0 ? writeScanPool : scanPool;
+            Executor pool =
+                    scheduler.getExecutor(request.maxPageBytes() == 0 ? Kind.SCAN : Kind.CATCH_UP, request.timestamp());
             runWhenApplied(
                     request.timestamp(), response, () -> enqueueRequest(pool, Cancellation::new, response, read));
         });
@@ -306,7 +315,11 @@ public final class ReadService implements AutoCloseable {
         runWhenApplied(
                 request.chunkTimestamp(),
                 response,
-                () -> enqueueRequest(scanPool, Cancellation::new, response, preparation));
+                () -> enqueueRequest(
+                        scheduler.getExecutor(Kind.CATCH_UP, request.chunkTimestamp()),
+                        Cancellation::new,
+                        response,
+                        preparation));
         return response;
     }
 
@@ -324,31 +337,28 @@ public final class ReadService implements AutoCloseable {
     }
 
     /**
-     * Moves all reads to the pools while data is not cached, and limits the scans of large writes while small reads are frequent. One thread
-     * calls it about ten times per second.
+     * Moves all reads to the pools while data is not cached. One thread calls it about ten times per second.
      *
      * @return whether small reads are frequent
      */
     public boolean sampleLoad() {
         long readCount = smallReadCount.sumThenReset();
         pageFaults.takeSample(readCount);
-        boolean hasForegroundLoad = readCount >= MIN_FOREGROUND_READ_COUNT;
-        writeScanPool.setLimited(hasForegroundLoad);
-        return hasForegroundLoad;
+        return readCount >= MIN_FOREGROUND_READ_COUNT;
     }
 
     @Override
     public void close() {
         lookUpPool.close();
-        scanPool.close();
-        writeScanPool.close();
+        scheduler.close();
+        validationPool.close();
     }
 
     private void startRead(
             WorkerProtocol.ReadRequest request, CompletableFuture<WorkerProtocol.ReadResponse> response) {
         ReadExecution execution = new ReadExecution(replicas, request);
         if (request.write() != null) {
-            enqueueScan(execution, response);
+            enqueueScan(request, execution, response);
             return;
         }
         boolean isFirstPage =
@@ -367,22 +377,25 @@ public final class ReadService implements AutoCloseable {
             mayContinue = false;
         }
         ReadExecution queued = mayContinue ? execution : new ReadExecution(replicas, request);
-        boolean isLookUp = isFirstPage
-                && (keyCount > 0
-                        || request.afterTimestamp() != null
-                        || ReadPathSelector.findStoredAccumulation(request.spec()) != null);
-        if (isLookUp) {
+        if (isFirstPage && isLookUp(request, keyCount)) {
             smallReadCount.increment();
             enqueueRequest(lookUpPool, startReadTimeout(), response, () -> {
                 queued.runTimeSlice(PAGE_SLICE_NANOS);
                 completeOrRepeatRead(request, queued, response);
             });
         } else {
-            enqueueScan(queued, response);
+            enqueueScan(request, queued, response);
         }
     }
 
-    /** Only the scan pool waits for memory, so that large pages never delay small ones. */
+    /** Gateways read the changes of each transaction for the results that small statements share. */
+    private static boolean isLookUp(WorkerProtocol.ReadRequest request, int keyCount) {
+        return keyCount > 0
+                ? keyCount <= MAX_LOOK_UP_KEY_COUNT
+                : request.withTimestamps() || ReadPathSelector.findStoredAccumulation(request.spec()) != null;
+    }
+
+    /** Only the scheduler's threads wait for memory, so that large pages never delay small ones. */
     private void completeOrRepeatRead(
             WorkerProtocol.ReadRequest request,
             ReadExecution execution,
@@ -391,21 +404,36 @@ public final class ReadService implements AutoCloseable {
         if (responseBudget.allowsResponse(rows)) {
             completeRead(rows, response);
         } else {
-            enqueueScan(new ReadExecution(replicas, request), response);
+            enqueueScan(request, new ReadExecution(replicas, request), response);
         }
     }
 
-    private void enqueueScan(ReadExecution execution, CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        enqueueRequest(execution.evaluatesWrite() ? writeScanPool : scanPool, startReadTimeout(), response, () -> {
-            try {
-                responseBudget.awaitCapacity();
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw ReadRefusal.createUnavailable("the worker is stopping");
-            }
-            execution.runTimeSlice(PAGE_SLICE_NANOS);
-            completeRead(execution.buildResponse(), response);
-        });
+    private void enqueueScan(
+            WorkerProtocol.ReadRequest request,
+            ReadExecution execution,
+            CompletableFuture<WorkerProtocol.ReadResponse> response) {
+        enqueueRequest(
+                scheduler.getExecutor(classifyPage(request), request.timestamp()), startReadTimeout(), response, () -> {
+                    try {
+                        responseBudget.awaitCapacity();
+                    } catch (InterruptedException _) {
+                        Thread.currentThread().interrupt();
+                        throw ReadRefusal.createUnavailable("the worker is stopping");
+                    }
+                    execution.runTimeSlice(PAGE_SLICE_NANOS);
+                    completeRead(execution.buildResponse(), response);
+                });
+    }
+
+    /** A catch-up reads changes, and looks up the rows that join them. */
+    private static Kind classifyPage(WorkerProtocol.ReadRequest request) {
+        if (request.write() != null) {
+            return Kind.WRITE_SCAN;
+        }
+        return request.afterTimestamp() != null
+                        || KeyCondition.countKeys(request.spec().condition()) > 0
+                ? Kind.CATCH_UP
+                : Kind.SCAN;
     }
 
     /** Returns the cancellation of a page, which takes effect once its caller has stopped waiting. */
@@ -509,10 +537,5 @@ public final class ReadService implements AutoCloseable {
             CompletableFuture<WorkerProtocol.ReadResponse> response, WorkerProtocol.ReadResponse refusal) {
         refusalCounter.increment();
         response.complete(refusal);
-    }
-
-    private static ExecutorService createPool(ThreadFactory factory, int threadCount) {
-        return new ThreadPoolExecutor(
-                threadCount, threadCount, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_READS), factory);
     }
 }

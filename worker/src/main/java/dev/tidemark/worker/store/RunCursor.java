@@ -195,8 +195,8 @@ final class RunCursor extends Cursor {
         if (newBlock != block || value == NO_BYTES) {
             boolean isNearby = newBlock > block && newBlock - block <= MAX_SCAN_GAP_BLOCKS;
             ascendingBlockCount = isNearby ? ascendingBlockCount + 1 : 0;
-            if (++loadedBlockCount % BackgroundThrottle.BLOCKS_PER_CHECK == 0) {
-                BackgroundThrottle.pauseIfDue();
+            if (++loadedBlockCount % Throttle.BLOCKS_PER_CHECK == 0) {
+                Throttle.pauseIfDue();
             }
             blockLength = run.getBlockLength(newBlock);
             if (blockLength <= MAX_COPIED_BLOCK_BYTES) {

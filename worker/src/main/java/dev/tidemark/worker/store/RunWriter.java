@@ -156,8 +156,8 @@ final class RunWriter implements AutoCloseable {
         buffer.writeFixedInt(Checksums.compute(buffer.getArray(), blockStart, buffer.getLength() - blockStart));
         writeAlignedBytes();
         blockStart = buffer.getLength();
-        if (blockCount % BackgroundThrottle.BLOCKS_PER_CHECK == 0) {
-            BackgroundThrottle.pauseIfDue();
+        if (blockCount % Throttle.BLOCKS_PER_CHECK == 0) {
+            Throttle.pauseIfDue();
         }
     }
 

@@ -18,13 +18,16 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
 import dev.tidemark.worker.partition.PartitionReplica;
+import dev.tidemark.worker.store.BulkThrottle;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +58,14 @@ class ReadServiceTest {
         waiters.setFrontier(log.appendEntry());
         log.applyTo(replica.getReplica());
         reads = new ReadService(
-                replica, waiters, 1, 64 << 20, new MemoryPool(256 << 20), new SimpleMeterRegistry(), faultCount::get);
+                replica,
+                waiters,
+                1,
+                64 << 20,
+                new MemoryPool(256 << 20),
+                new BulkThrottle(1, System.nanoTime()),
+                new SimpleMeterRegistry(),
+                faultCount::get);
     }
 
     @AfterEach
@@ -105,6 +115,26 @@ class ReadServiceTest {
             assertThat(isReadInline(condition)).isFalse();
         }
         assertThat(reads.sampleLoad()).isTrue();
+    }
+
+    @Test
+    void longKeyListIsNeitherALookUpNorForegroundLoad() {
+        Set<Bytes> keys = LongStream.range(0, 2_000)
+                .mapToObj(id -> KeyCodec.encode(-id - 1))
+                .collect(Collectors.toSet());
+        var request = new WorkerProtocol.ReadRequest(
+                ReadSpec.of(ITEMS_ID, new KeyCondition.Equal(List.of(TestSchema.ID), keys)),
+                List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY)),
+                null,
+                log.getLastTimestamp(),
+                false,
+                0);
+        for (int count = 0; count < 50; count++) {
+            assertThat(reads.read(request).join()).isInstanceOf(WorkerProtocol.Rows.class);
+        }
+
+        assertThat(lastReader.getName()).startsWith("worker-page-");
+        assertThat(reads.sampleLoad()).isFalse();
     }
 
     @Test

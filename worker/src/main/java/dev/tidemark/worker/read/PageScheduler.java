@@ -1,0 +1,142 @@
+package dev.tidemark.worker.read;
+
+import dev.tidemark.worker.partition.BulkThreads;
+import dev.tidemark.worker.store.Throttle;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs the pages that are too long for an event loop or a look-up. A request does not name its statement, so its timestamp stands for that.
+ * The statements of each class take turns. Any thread may use it. See journal/worker-priorities.md.
+ *
+ * <ul>
+ *   <li>A statement is <em>short</em> until it has used {@link #MAX_SHORT_STATEMENT_NANOS} on this worker. Its pages run on the priority threads.
+ *   <li>After that, the pages without which it would fall behind other writes get every second turn on those threads.
+ *   <li>Its other pages run on the bulk threads, within the limit of a throttle.
+ * </ul>
+ */
+final class PageScheduler implements AutoCloseable {
+    static final long MAX_SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** The throttle lets a page run that has waited this long, so that many scans do not exceed the timeout of the queue. */
+    private static final long MAX_THROTTLED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A write must catch up on all that commits during its scan, so the throttle charges its CPU time divided by this. */
+    private static final int WRITE_COST_DIVISOR = 2;
+
+    private static final int MAX_QUEUED_TASK_COUNT = 4096;
+    private static final int MAX_STATEMENT_COUNT = 2 * MAX_QUEUED_TASK_COUNT;
+
+    private final Throttle throttle;
+    private final LongSupplier cpuClock;
+    private final ExecutorService priorityThreads;
+    private final ExecutorService bulkThreads;
+    private final FairQueue<Task> shortTasks = new FairQueue<>();
+    private final FairQueue<Task> catchUpTasks = new FairQueue<>();
+    private final FairQueue<Task> bulkTasks = new FairQueue<>();
+
+    /** The CPU time of the statements, from the least to the most recently served. */
+    private final SequencedMap<Long, Long> cpuNanosByTimestamp = new LinkedHashMap<>();
+
+    private boolean isCatchUpNext;
+
+    /** What a page is for. */
+    enum Kind {
+        /** It reads changes, or looks up keys. No throttle delays it. */
+        CATCH_UP,
+        WRITE_SCAN,
+        SCAN
+    }
+
+    private record Task(Kind kind, long timestamp, long queuedNanos, Runnable action) {}
+
+    /** {@code cpuClock} returns the CPU time of the calling thread in nanoseconds. */
+    PageScheduler(int threadCount, Throttle throttle, LongSupplier cpuClock) {
+        this.throttle = throttle;
+        this.cpuClock = cpuClock;
+        priorityThreads = createPool(BulkThreads.createPriorityFactory("worker-page-"), threadCount);
+        bulkThreads = createPool(BulkThreads.createFactory("worker-scan-"), threadCount);
+    }
+
+    /** Returns a pool that throws {@link RejectedExecutionException} while its queue is full. */
+    static ExecutorService createPool(ThreadFactory factory, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
+                factory);
+    }
+
+    Executor getExecutor(Kind kind, long timestamp) {
+        return action -> addTask(new Task(kind, timestamp, System.nanoTime(), action));
+    }
+
+    @Override
+    public void close() {
+        priorityThreads.close();
+        bulkThreads.close();
+    }
+
+    /** A pool only counts the tasks. It is called first, so that a task that it rejects is in no queue. */
+    private synchronized void addTask(Task task) {
+        boolean isShort = cpuNanosByTimestamp.getOrDefault(task.timestamp(), 0L) < MAX_SHORT_STATEMENT_NANOS;
+        if (task.kind() != Kind.CATCH_UP && !isShort) {
+            bulkThreads.execute(this::runBulkTask);
+            bulkTasks.add(task.timestamp(), task);
+        } else {
+            priorityThreads.execute(() -> runTask(takePriorityTask()));
+            (isShort ? shortTasks : catchUpTasks).add(task.timestamp(), task);
+        }
+    }
+
+    private synchronized Task takePriorityTask() {
+        boolean takesCatchUp = shortTasks.peek() == null || (isCatchUpNext && catchUpTasks.peek() != null);
+        isCatchUpNext = !takesCatchUp;
+        return Objects.requireNonNull((takesCatchUp ? catchUpTasks : shortTasks).poll());
+    }
+
+    private synchronized Task takeBulkTask() {
+        return Objects.requireNonNull(bulkTasks.poll());
+    }
+
+    /** The thread pauses after the response, when it holds neither memory nor runs. */
+    private void runBulkTask() {
+        long startNanos = System.nanoTime();
+        Task task = takeBulkTask();
+        long costNanos = runTask(task) / (task.kind() == Kind.WRITE_SCAN ? WRITE_COST_DIVISOR : 1);
+        throttle.pauseAfterSlice(startNanos, costNanos, this::isBulkTaskOverdue);
+    }
+
+    private synchronized boolean isBulkTaskOverdue() {
+        return bulkThreads.isShutdown()
+                || (bulkTasks.peek() instanceof Task next
+                        && System.nanoTime() - next.queuedNanos() > MAX_THROTTLED_WAIT_NANOS);
+    }
+
+    /** Returns the CPU time of {@code task}. */
+    private long runTask(Task task) {
+        long startCpuNanos = cpuClock.getAsLong();
+        task.action().run();
+        long cpuNanos = cpuClock.getAsLong() - startCpuNanos;
+        recordCpuTime(task.timestamp(), cpuNanos);
+        return cpuNanos;
+    }
+
+    private synchronized void recordCpuTime(long timestamp, long cpuNanos) {
+        cpuNanosByTimestamp.putLast(timestamp, cpuNanosByTimestamp.getOrDefault(timestamp, 0L) + cpuNanos);
+        if (cpuNanosByTimestamp.size() > MAX_STATEMENT_COUNT) {
+            cpuNanosByTimestamp.pollFirstEntry();
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.worker.store;
+
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Limits the long scans and the builds of a worker. While small statements are running, these get the processors that are idle below a target
+ * utilization of the machine, and at least a guaranteed share, which grows for as long as they use all of it. CPU time is charged, so
+ * tasks that wait for a processor or for the disk are not slowed further. See journal/worker-priorities.md.
+ */
+public final class BulkThrottle extends Throttle {
+    /** Above this, a thread that wakes up rarely finds a core whose hyperthreads are both idle. */
+    private static final double TARGET_UTILIZATION = 0.6;
+
+    private static final double INITIAL_SHARE = 1.0 / 16;
+    private static final double MIN_PROCESSOR_LIMIT = 0.5;
+
+    // The guaranteed share doubles in this many updates at which it is used up, and halves in that many others.
+    private static final double UPDATES_PER_DOUBLING = 450;
+    private static final double UPDATES_PER_HALVING = 50;
+
+    private static final int MAX_DOUBLING_COUNT = 2;
+
+    /** Several workers on one machine all react to the same utilization, and would overshoot together. */
+    private static final int SMOOTHING_FACTOR = 4;
+
+    /** Tasks take turns, so this is close to the duration of a scan's page. */
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final int processorCount;
+    private final LongAdder costNanos = new LongAdder();
+    private long lastUpdateNanos;
+    private double demandLevel;
+    private double spareProcessorCount;
+
+    public BulkThrottle(int processorCount, long nowNanos) {
+        super(SLICE_NANOS, MAX_CHARGED_NANOS, BulkThrottle::readThreadCpuNanos);
+        this.processorCount = processorCount;
+        lastUpdateNanos = nowNanos;
+    }
+
+    /** Returns the CPU time of the calling platform thread. */
+    public static long readThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    /**
+     * Sets the limit. Without {@code hasForegroundLoad} there is none. One thread calls it about ten times per second.
+     *
+     * @param utilization returns the busy fraction of the machine's processors since its last call
+     */
+    public void updateLimit(boolean hasForegroundLoad, DoubleSupplier utilization, long nowNanos) {
+        double usedProcessorCount = (double) costNanos.sumThenReset() / Math.max(1, nowNanos - lastUpdateNanos);
+        lastUpdateNanos = nowNanos;
+        demandLevel = Math.clamp(
+                demandLevel + (hasPausedTasks() ? 1 / UPDATES_PER_DOUBLING : -1 / UPDATES_PER_HALVING),
+                0,
+                MAX_DOUBLING_COUNT);
+        if (!hasForegroundLoad) {
+            setProcessorLimit(Double.POSITIVE_INFINITY);
+            return;
+        }
+        double spareCount = usedProcessorCount + (TARGET_UTILIZATION - utilization.getAsDouble()) * processorCount;
+        spareProcessorCount += (spareCount - spareProcessorCount) / SMOOTHING_FACTOR;
+        double guaranteedCount =
+                Math.max(MIN_PROCESSOR_LIMIT, INITIAL_SHARE * processorCount) * Math.pow(2, demandLevel);
+        setProcessorLimit(Math.max(guaranteedCount, spareProcessorCount));
+    }
+
+    @Override
+    void recordCost(long sliceCostNanos) {
+        costNanos.add(sliceCostNanos);
+    }
+}
