@@ -1,11 +1,16 @@
 # K552: writes that do not finish pile up and starve other statements
 
-**Open.** No fix has been tried.
-
 **Found by** the run at full scale, by a model.
 
 **Symptom.** Four minutes after an ingest had ended, 710 of its upserts still ran. A `count(*)` of another table took 298 s. While a worker was rebuilt, the expiry of events fell 150 s behind.
 
-**Suspected cause,** from reading the code. A write outside BEGIN runs to its end after a disconnect, and keeps its admission and its share of the processors. Forty staged writes that only sleep delayed no scan, so the scans probably waited for the work of the catch-ups. The delay of the expiry was not traced.
+**Cause, on the gateway.** A write outside BEGIN ran to its end after a disconnect, and 1,024 large writes could catch up at once, each slowing the others down. DDL ran outside the session's execution, so `tidemark.statements` showed none of its work.
 
-**Expected failure.** `KnownScaleIssuesTest.writeRunsBesideEndlessWritesWhoseClientsHaveDisconnected` shows that abandoned writes pile up until no other is admitted. The slow scans and the delay during a rebuild need full load, and have no test.
+**Fix.** [A queue](large-write-queue.md) bounds the large writes. A disconnect ends a write that has not committed 1 s later, or 5 s for one by primary key. It ends the whole session,
+because a cancellation alone would let later pipelines run that may depend on the write. A commit request that has been sent takes effect wholly or not at all, as after any cancellation. DDL reports its progress.
+
+**Rejected.** Cancelling at once would lose the short writes of clients that close without reading the result, which PostgreSQL and 0.5.0 commit.
+
+**Cost.** A client whose own timeout is shorter than its write never gets that write committed. Its retry used to find the first attempt's commit. A disconnect is noticed late if over 128 KiB of input are unread.
+
+**Tests.** `AbandonedWriteTest`, and `InterruptTest.endsLongWriteOfDisconnectedClientAndSkipsItsLaterInput`.

@@ -37,6 +37,7 @@ import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.Progress;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
+import dev.tidemark.gateway.transaction.ClusterExecution;
 import dev.tidemark.gateway.transaction.Transaction;
 import dev.tidemark.gateway.transaction.TransactionOptions;
 import dev.tidemark.gateway.transaction.WriteOptions;
@@ -54,6 +55,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -154,7 +156,8 @@ final class FakeCoordinator implements Coordinator, OutcomeStore {
     }
 
     @Override
-    public synchronized @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
+    public synchronized @Nullable CommitReport changeCatalog(
+            CatalogChange planned, Cancellation cancellation, Consumer<ClusterExecution> observer) {
         Catalog newCatalog = planned.catalog();
         if (newCatalog.version() != catalog.version() + 1) {
             return null;

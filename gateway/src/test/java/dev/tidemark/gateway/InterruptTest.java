@@ -101,6 +101,19 @@ class InterruptTest extends GatewayFixture {
         waitUntil(() -> coordinator.openCount.get() == 0);
     }
 
+    /** The INSERT could depend on the UPDATE. */
+    @Test
+    void endsLongWriteOfDisconnectedClientAndSkipsItsLaterInput() {
+        startBlockingUpdate(client);
+        client.addMessage('Q', formatInsert(1)).send().close();
+        WireClient operator = connect();
+
+        waitUntil(() ->
+                operator.queryRow("SELECT count(*) FROM tidemark.sessions").equals("1"));
+
+        assertThat(coordinator.commits).isEmpty();
+    }
+
     @Test
     void drainsRunningStatementsAndTransactionsBeforeStopping() {
         WireClient idle = connect();

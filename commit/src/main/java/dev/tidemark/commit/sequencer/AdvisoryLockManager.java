@@ -1,6 +1,9 @@
 package dev.tidemark.commit.sequencer;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.format.AdvisoryLock;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +45,10 @@ final class AdvisoryLockManager {
     private final LockReleases releases;
     private final EntryWriter entryWriter;
     private final Map<Long, Session> sessionsByOwnerId = new HashMap<>();
+
+    /** By lock id, the sessions whose {@link Session#awaitedLock} is exclusive, oldest first. */
+    private final SetMultimap<Long, Session> exclusiveWaiters = LinkedHashMultimap.create();
+
     private int lockCount;
 
     record Waiter(
@@ -60,8 +68,11 @@ final class AdvisoryLockManager {
         long lastRequestNumber;
         int timeoutCount;
 
-        /** Whether its next request repeats one that has waited, and so keeps its rank among the waiters. */
-        boolean isWaiting;
+        /** Present while it waits, also between the repetitions of its request, which keep its rank among the waiters. */
+        @Nullable
+        RowLock awaitedLock;
+
+        long waitTimestamp;
 
         Session(String id) {
             this.id = id;
@@ -95,8 +106,16 @@ final class AdvisoryLockManager {
     /** Returns null if the request waits. */
     @Nullable
     SequencerResponse tryHoldLocks(Waiter waiter, long nowMicros) {
+        Session session = openSession(waiter.request().sessionId(), nowMicros);
+        SequencerResponse response = tryHoldLocks(session, waiter);
+        if (response != null) {
+            endWait(session);
+        }
+        return response;
+    }
+
+    private @Nullable SequencerResponse tryHoldLocks(Session session, Waiter waiter) {
         LockRequest.HoldAdvisoryLocks request = waiter.request();
-        Session session = openSession(request.sessionId(), nowMicros);
         if (revokeIfFenced(session)) {
             return new SequencerResponse.Refused(AdvisoryLockHolder.LOCKS_REVOKED);
         }
@@ -105,14 +124,11 @@ final class AdvisoryLockManager {
                     SqlState.INSUFFICIENT_RESOURCES, "sessions already hold " + MAX_LOCK_COUNT + " advisory locks"));
         }
         for (AdvisoryLock lock : request.locks()) {
-            if (!session.locks.contains(lock) && table.isBlocked(session.ownerId, toRowLock(lock))) {
+            if (!session.locks.contains(lock) && mustWait(session, toRowLock(lock))) {
                 if (request.waitMicros() == 0) {
                     return new SequencerResponse.LockUnavailable(TABLE_ID, false);
                 }
-                if (!session.isWaiting) {
-                    table.restartRank(session.ownerId, entryWriter.takeTimestamp());
-                }
-                session.isWaiting = true;
+                beginWait(session, toRowLock(lock));
                 return table.tryWait(session.ownerId, toRowLock(lock), waiter.deadlineMicros(), waiter)
                         ? null
                         : new SequencerResponse.Refused(LockRequest.DEADLOCK);
@@ -123,12 +139,43 @@ final class AdvisoryLockManager {
             entryWriter.appendControl(
                     new ControlRecord.AdvisoryLocksChanged(session.id, request.number(), request.locks()));
         }
-        session.isWaiting = false;
         return new SequencerResponse.Done(
                 entryWriter.takeTimestamp(),
                 request.locks().isEmpty()
                         ? 0
                         : findLastUse(session, request.locks().getLast()));
+    }
+
+    /** A shared request also yields to an older exclusive one, unless that waits for its session. */
+    private boolean mustWait(Session session, RowLock lock) {
+        if (table.isBlocked(session.ownerId, lock)) {
+            return true;
+        }
+        return lock.mode() == LockingClause.Mode.SHARE
+                && Iterables.getFirst(exclusiveWaiters.get(lock.id()), null) instanceof Session first
+                && (!lock.equals(session.awaitedLock) || first.waitTimestamp < session.waitTimestamp)
+                && table.isBlocked(first.ownerId, Objects.requireNonNull(first.awaitedLock))
+                && !table.blocksHolders(session.ownerId, lock);
+    }
+
+    private void beginWait(Session session, RowLock lock) {
+        if (lock.equals(session.awaitedLock)) {
+            return;
+        }
+        endWait(session);
+        session.awaitedLock = lock;
+        session.waitTimestamp = entryWriter.takeTimestamp();
+        table.restartRank(session.ownerId, session.waitTimestamp);
+        if (lock.mode() != LockingClause.Mode.SHARE) {
+            exclusiveWaiters.put(lock.id(), session);
+        }
+    }
+
+    private void endWait(Session session) {
+        if (session.awaitedLock instanceof RowLock lock && exclusiveWaiters.remove(lock.id(), session)) {
+            table.examineWaits(lock.id());
+        }
+        session.awaitedLock = null;
     }
 
     /** Returns a timestamp after which no other session than {@code session} has committed under {@code lock}. */
@@ -164,6 +211,7 @@ final class AdvisoryLockManager {
             entryWriter.appendControl(new ControlRecord.SessionFenced(session.id));
             replaceLocks(session, List.of());
         }
+        endWait(session);
         sessionsByOwnerId.remove(ownerId);
         return false;
     }

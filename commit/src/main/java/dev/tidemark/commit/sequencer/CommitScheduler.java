@@ -98,7 +98,15 @@ final class CommitScheduler {
     void handleMismatch(PendingCommit pending, boolean isResumed) {
         CommitRequest request = pending.request();
         if (findUnreservedResponse(request) instanceof SequencerResponse response) {
-            sendResponse(pending, response);
+            // The commit of an older stage would make the catch-up useless.
+            sendResponse(
+                    pending,
+                    response instanceof SequencerResponse.Mismatch
+                                    && request.stage() != null
+                                    && table.findBlockingStage(ProposedChanges.ofUnfolded(request))
+                                            instanceof Reservation blocker
+                            ? new SequencerResponse.Deferred(blocker.getId())
+                            : response);
             return;
         }
 
@@ -157,6 +165,9 @@ final class CommitScheduler {
         if (response instanceof SequencerResponse.CatalogMismatch) {
             // The transaction sends its request again without catching up, so it keeps what it holds.
             grantCatalog(request);
+            if (request.stage() instanceof CommitRequest.StageCommit stage) {
+                renewStage(stage.stageId());
+            }
         } else {
             if (request.reservation() instanceof ReservationRequest terms) {
                 updateOwnerReservations(request, terms.ownerId(), response);

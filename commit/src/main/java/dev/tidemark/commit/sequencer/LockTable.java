@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,10 +172,30 @@ final class LockTable<W> {
                 .sum();
     }
 
-    /** Makes {@code ownerId} wait for the blocked {@code lock}. Returns false, without waiting, if that would be a deadlock. */
+    /** Returns whether a waiter for all holders of the id of {@code lock} would have to wait for {@code ownerId}, directly or not. */
+    boolean blocksHolders(long ownerId, RowLock lock) {
+        return reachesOwner(ownerId, findHolders(lock), this::findAwaitedOwners, new ArrayList<>());
+    }
+
+    /** Makes {@link #pollUnblockedWait} examine the waits for {@code lockId}. */
+    void examineWaits(long lockId) {
+        if (waitsByLockId.get(lockId) instanceof TreeSet<Wait<W>> waits) {
+            unexaminedWaits.add(waits.first());
+        }
+    }
+
+    /**
+     * Makes {@code ownerId} wait for {@code lock}. Returns false, without waiting, if that would be a deadlock. If no holder blocks the lock,
+     * the wait is <em>queued</em> behind another, and {@link #pollUnblockedWait} ends it whenever it may be part of a cycle.
+     */
     boolean tryWait(long ownerId, RowLock lock, long deadlineMicros, W waiter) {
-        if (closesCycle(ownerId, lock)) {
+        // An owner gets locks only while it does not wait, so only a new wait can close a cycle.
+        if (reachesOwner(ownerId, findBlockers(ownerId, lock), this::findBlockers, new ArrayList<>())) {
             return false;
+        }
+        List<Wait<W>> reachedWaits = new ArrayList<>();
+        if (reachesOwner(ownerId, findBlockers(ownerId, lock), this::findAwaitedOwners, reachedWaits)) {
+            reachedWaits.stream().filter(this::isQueued).forEach(unexaminedWaits::add);
         }
         Wait<W> wait = new Wait<>(ownerId, getOwner(ownerId).startTimestamp, lock, deadlineMicros, waiter);
         Verify.verify(waitsByOwnerId.put(ownerId, wait) == null, "owner %s is already waiting", ownerId);
@@ -228,21 +249,42 @@ final class LockTable<W> {
         return waitsByOwnerId.values().stream().map(Wait::waiter).toList();
     }
 
-    /** An owner gets locks only while it does not wait, so only a new wait can close a cycle. */
-    private boolean closesCycle(long ownerId, RowLock lock) {
+    /** Returns whether the session of {@code ownerId} is among {@code startIds} or the {@code successors} of their waits, which it adds to {@code reachedWaits}. */
+    private boolean reachesOwner(
+            long ownerId,
+            Stream<Long> startIds,
+            Function<Wait<W>, Stream<Long>> successors,
+            List<Wait<W>> reachedWaits) {
         Set<Long> visitedIds = new HashSet<>();
-        ArrayDeque<Long> blockerIds =
-                new ArrayDeque<>(findBlockers(ownerId, lock).toList());
+        ArrayDeque<Long> blockerIds = new ArrayDeque<>(startIds.toList());
         while (!blockerIds.isEmpty()) {
             long blockerId = getOwner(blockerIds.remove()).sessionId;
             if (blockerId == getOwner(ownerId).sessionId) {
                 return true;
             }
             if (visitedIds.add(blockerId) && waitsBySessionId.get(blockerId) instanceof Wait<W> wait) {
-                findBlockers(wait.ownerId(), wait.lock()).forEach(blockerIds::add);
+                reachedWaits.add(wait);
+                successors.apply(wait).forEach(blockerIds::add);
             }
         }
         return false;
+    }
+
+    private boolean isQueued(Wait<W> wait) {
+        return !isBlocked(wait.ownerId(), wait.lock());
+    }
+
+    /** The waiter in front of a queued one waits for all holders. */
+    private Stream<Long> findAwaitedOwners(Wait<W> wait) {
+        return isQueued(wait) ? findHolders(wait.lock()) : findBlockers(wait);
+    }
+
+    private Stream<Long> findHolders(RowLock lock) {
+        return grantsByLockId.getOrDefault(lock.id(), List.of()).stream().map(Grant::ownerId);
+    }
+
+    private Stream<Long> findBlockers(Wait<W> wait) {
+        return findBlockers(wait.ownerId(), wait.lock());
     }
 
     private Stream<Long> findBlockers(long ownerId, RowLock lock) {
@@ -261,9 +303,7 @@ final class LockTable<W> {
             grantCountsByTableId.remove(grant.tableId());
         }
         grantCount--;
-        if (waitsByLockId.get(lockId) instanceof TreeSet<Wait<W>> waits) {
-            unexaminedWaits.add(waits.first());
-        }
+        examineWaits(lockId);
     }
 
     private Owner getOwner(long ownerId) {

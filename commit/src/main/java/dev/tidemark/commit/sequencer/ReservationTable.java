@@ -3,6 +3,7 @@ package dev.tidemark.commit.sequencer;
 import com.google.common.base.Verify;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.ReservationId.Kind;
@@ -15,9 +16,11 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class ReservationTable {
     private static final List<Kind> DEFERRING_KINDS = List.of(Kind.KEYS, Kind.STAGE_READS, Kind.READS, Kind.CATALOG);
 
     private final Map<Kind, Map<Long, Reservation>> reservationsByKind = new EnumMap<>(Kind.class);
+    private final NavigableMap<Long, Reservation> stagesByAge = new TreeMap<>();
     private final Multiset<Integer> reservedTableIds = HashMultiset.create();
 
     /** The commits whose reservation has ended. */
@@ -48,6 +52,7 @@ final class ReservationTable {
 
     ReservationTable() {
         Arrays.stream(Kind.values()).forEach(kind -> reservationsByKind.put(kind, new LinkedHashMap<>()));
+        reservationsByKind.put(Kind.STAGE_READS, stagesByAge);
     }
 
     boolean isEmpty() {
@@ -135,13 +140,29 @@ final class ReservationTable {
         }
         Reservation.Rank ownRank = findRank(request);
         for (Kind kind : DEFERRING_KINDS) {
-            Reservation own = findOwnReservation(kind, request);
-            for (Reservation reservation : listReservations(kind)) {
-                if (reservation != own
-                        && (ownRank == null || Reservation.RANK_ORDER.compare(reservation.getRank(), ownRank) < 0)
-                        && reservation.getScope().covers(changes)) {
-                    return reservation;
-                }
+            if (findBlocker(kind, changes, ownRank) instanceof Reservation blocker) {
+                return blocker;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the reservation of an older stage to which a commit of {@code changes} must yield, if any. */
+    @Nullable
+    Reservation findBlockingStage(ProposedChanges changes) {
+        return findBlocker(Kind.STAGE_READS, changes, findRank(changes.getRequest()));
+    }
+
+    /** Of several stages it returns the youngest, so that each commit resumes only its successor, and not all of them. */
+    private @Nullable Reservation findBlocker(Kind kind, ProposedChanges changes, Reservation.@Nullable Rank ownRank) {
+        Reservation own = findOwnReservation(kind, changes.getRequest());
+        Collection<Reservation> candidates =
+                kind == Kind.STAGE_READS ? stagesByAge.descendingMap().values() : listReservations(kind);
+        for (Reservation reservation : candidates) {
+            if (reservation != own
+                    && (ownRank == null || Reservation.RANK_ORDER.compare(reservation.getRank(), ownRank) < 0)
+                    && reservation.getScope().covers(changes)) {
+                return reservation;
             }
         }
         return null;
@@ -178,7 +199,7 @@ final class ReservationTable {
         return recipients;
     }
 
-    /** Returns the highest rank among the reservations of {@code request}. A stage has that of its id even before it has one. */
+    /** Returns the highest rank among the reservations of {@code request}. A stage has that of its id even before it has one, and so has DDL that asks for one. */
     private Reservation.@Nullable Rank findRank(CommitRequest request) {
         Stream<Reservation.Rank> stageRank = request.stage() instanceof CommitRequest.StageCommit stage
                 ? Stream.of(new Reservation.Rank(true, stage.stageId(), stage.stageId()))
@@ -187,7 +208,14 @@ final class ReservationTable {
                 .map(kind -> findOwnReservation(kind, request))
                 .filter(Objects::nonNull)
                 .map(Reservation::getRank);
-        return Stream.concat(stageRank, heldRanks).min(Reservation.RANK_ORDER).orElse(null);
+        Stream<Reservation.Rank> ddlRank = request.newCatalog() != null
+                        && request.reservation() instanceof CommitRequest.ReservationRequest terms
+                        && terms.catalogTimeoutMicros() > 0
+                ? Stream.of(new Reservation.Rank(true, request.arrivalTimestamp(), terms.ownerId()))
+                : Stream.empty();
+        return Streams.concat(stageRank, ddlRank, heldRanks)
+                .min(Reservation.RANK_ORDER)
+                .orElse(null);
     }
 
     private void resumeWaiters(Reservation ended) {

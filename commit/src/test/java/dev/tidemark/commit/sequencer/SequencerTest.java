@@ -143,6 +143,19 @@ class SequencerTest {
     }
 
     @Test
+    void ddlThatHasWaitedYieldsOnlyToOlderHoldersOfTheCatalog() {
+        log.draftInsert(1)
+                .withCatalogVersion(0)
+                .withArrivalTimestamp(20)
+                .withCatalogTimeout(7, Long.MAX_VALUE)
+                .submit();
+        RequestDraft ddl = log.draftInsert(0).withCatalogChange().withCatalogTimeout(8, 20_000);
+
+        assertResponse(ddl.withArrivalTimestamp(30), SequencerResponse.Deferred.class);
+        assertResponse(ddl.withArrivalTimestamp(10), Committed.class);
+    }
+
+    @Test
     void catalogReservationOutlastsMismatch() {
         RequestDraft stale = log.draftInsert(1).withRead(selectKey(2)).withCatalogTimeout(7, 20_000);
         assertResponse(log.draftInsert(2), Committed.class);

@@ -11,6 +11,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.gateway.admission.LargeWriteQueue;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
@@ -38,11 +39,13 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Coordinator} of a gateway node. Its constructor does not wait for the cluster. */
@@ -85,10 +88,16 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                         resources,
                         ClusterClient.create(Platform.SYSTEM, LeaderCaller.of(leader)),
                         transport,
-                        ReadCaches.create(resources.memory(), Platform.SYSTEM)),
+                        ReadCaches.create(resources.memory(), Platform.SYSTEM),
+                        LargeWriteQueue.createDefault(resources.memory())),
                 isNodeAccepted);
         cluster.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", cluster.holds(), Set::size);
+        registry.gauge(
+                "tidemark.gateway.admission.waiting",
+                Tags.of("resource", "concurrent large writes"),
+                services.largeWrites(),
+                LargeWriteQueue::countWaiters);
         FunctionCounter.builder("tidemark.view.cache.hits", caches, ReadCaches::getHitCount)
                 .register(registry);
     }
@@ -161,7 +170,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
     }
 
     @Override
-    public @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
+    public @Nullable CommitReport changeCatalog(
+            CatalogChange planned, Cancellation cancellation, Consumer<ClusterExecution> observer) {
         try (TransactionState state = new TransactionState(
                 services,
                 new TransactionOptions(
@@ -175,6 +185,7 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                         planned.session(),
                         null))) {
             state.setCancellation(cancellation);
+            observer.accept(new DirectExecution(state));
             return CatalogCommit.commitChange(state, planned);
         }
     }

@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's access to the cluster. Any thread may call any method; those that take a {@link Cancellation} block. */
@@ -80,8 +81,13 @@ public interface Coordinator {
     }
 
     /** Commits {@code planned}. Returns null, with nothing written, if the step must be repeated on a later catalog. */
+    default @Nullable CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation) {
+        return changeCatalog(planned, cancellation, _ -> {});
+    }
+
+    /** The same. {@code observer} receives the execution before it starts, and may only read its progress. */
     @Nullable
-    CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation);
+    CommitReport changeCatalog(CatalogChange planned, Cancellation cancellation, Consumer<ClusterExecution> observer);
 
     OutcomeStore getOutcomes();
 

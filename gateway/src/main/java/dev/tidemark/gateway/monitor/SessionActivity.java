@@ -25,6 +25,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ public final class SessionActivity {
             SqlError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     private static final SqlError CLIENT_DISCONNECTED =
             SqlError.of(SqlState.CONNECTION_FAILURE, "the client closed the connection");
+
+    private static final long DISCONNECT_TICK_MILLIS = 250;
+
+    /** A write may run for this many ticks after a disconnect, so that a client need not wait for a short one. */
+    private static final int GRACE_TICK_COUNT = 4;
+
+    /** The same for a write by primary key, which costs little while it waits. */
+    private static final int POINT_GRACE_TICK_COUNT = 20;
 
     private final int processId;
     private final int secretKey;
@@ -59,6 +68,10 @@ public final class SessionActivity {
     private final Cancellation cancellation = new Cancellation();
     private volatile @Nullable SqlError terminationReason;
     private volatile boolean runsQuery;
+    private volatile boolean hasEnded;
+
+    /** The rest of the running write's grace period, or 0 if there is no write. */
+    private final AtomicInteger remainingTickCount = new AtomicInteger();
 
     /** The length of the input that is known to end inside the open block, or -1. */
     private volatile long uncommittedInputBytes = -1;
@@ -102,6 +115,7 @@ public final class SessionActivity {
         this.timer = timer;
         this.clock = clock;
         connection.addCloseListener(this::cancelIfAbandoned);
+        connection.addCloseListener(this::scheduleDisconnectTick);
     }
 
     /** Cancels the statement of a client that has disconnected, unless it is a write that can still commit. */
@@ -113,6 +127,39 @@ public final class SessionActivity {
                         || connection.getReceivedBytes() == uncommittedInputBytes)) {
             cancellation.cancel(CLIENT_DISCONNECTED);
         }
+    }
+
+    /**
+     * Ends the session of a disconnected client once a write outlasts its grace period. Cancelling that write would not do, because later
+     * input may depend on it. A commit request that has been sent takes effect wholly or not at all, as after any cancellation.
+     */
+    private void terminateAbandonedWrite() {
+        if (remainingTickCount.getAndUpdate(count -> Math.max(0, count - 1)) == 1) {
+            terminate(CLIENT_DISCONNECTED);
+        } else {
+            scheduleDisconnectTick();
+        }
+    }
+
+    private void scheduleDisconnectTick() {
+        if (!hasEnded) {
+            timer.newTimeout(_ -> terminateAbandonedWrite(), DISCONNECT_TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Notes that the session evaluates or commits writes, or waits to do so, until {@link #endWrite}. */
+    public void beginWrite(boolean isPointAccess) {
+        remainingTickCount.setRelease(isPointAccess ? POINT_GRACE_TICK_COUNT : GRACE_TICK_COUNT);
+    }
+
+    public void endWrite() {
+        remainingTickCount.setRelease(0);
+    }
+
+    /** Notes that the thread of the session has ended. */
+    void markEnded() {
+        hasEnded = true;
+        stopTimer();
     }
 
     /** Nothing is being ordered meanwhile, and the locks that the statement already has must end with its session. */
@@ -208,6 +255,17 @@ public final class SessionActivity {
     public void setPhase(Phase newPhase, @Nullable ClusterExecution transaction) {
         runningTransaction = transaction;
         phase = newPhase;
+    }
+
+    /** Runs {@code wait} for another session. The phase shows that, unless the progress of the transaction is more specific. */
+    public void runWaiting(Runnable wait) {
+        Phase previous = phase;
+        phase = Phase.WAITING_FOR_ADMISSION;
+        try {
+            wait.run();
+        } finally {
+            phase = previous;
+        }
     }
 
     /** {@code source} returns the work of the pipeline's latest transaction since its previous call. */

@@ -140,7 +140,7 @@ public final class SessionRegistry implements AutoCloseable {
     }
 
     public void unregisterConnection(SessionActivity activity) {
-        activity.stopTimer();
+        activity.markEnded();
         if (activity.isAdmitted()) {
             sessionSlots.release();
         }

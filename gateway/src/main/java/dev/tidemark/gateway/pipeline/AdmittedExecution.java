@@ -15,6 +15,7 @@ import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.monitor.GatewayMetrics;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
+import dev.tidemark.gateway.statement.ClientInput;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.Statement;
@@ -61,7 +62,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
                 resources.settings().getValues().replicaIndex(),
                 resources.settings().getCommitTimestamp(),
                 resources.systemRelations(),
-                resources.work()::runWithoutPermit,
+                resources::runWithoutPermit,
                 resources.locks(),
                 resources.sequences());
     }
@@ -119,9 +120,11 @@ public sealed class AdmittedExecution permits OpenTransaction {
     void admitWrites(long inputBytes) {
         if (!hasStarted && inputBytes >= BulkRateLimit.MIN_BULK_BYTES) {
             resources.activity().setPhase(Phase.WAITING_FOR_ADMISSION, null);
+            resources.activity().beginWrite(false);
             try {
                 resources.work().admitBulkWrite(resources.admission().bulkWrites(), inputBytes);
             } finally {
+                resources.activity().endWrite();
                 resources.activity().setPhase(Phase.PROCESSING, null);
             }
         }
@@ -243,6 +246,9 @@ public sealed class AdmittedExecution permits OpenTransaction {
         SessionActivity activity = resources.activity();
         hasStarted = true;
         activity.setPhase(Phase.WAITING_FOR_ADMISSION, null);
+        if (phase != Phase.READING) {
+            activity.beginWrite(pool == resources.admission().pointStatements());
+        }
         try {
             return resources.work().runAdmitted(pool, () -> {
                 getCancellation().throwIfCancelled();
@@ -251,6 +257,7 @@ public sealed class AdmittedExecution permits OpenTransaction {
                 return call.get();
             });
         } finally {
+            activity.endWrite();
             activity.setPhase(Phase.PROCESSING, null);
         }
     }

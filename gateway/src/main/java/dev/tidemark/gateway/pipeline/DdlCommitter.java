@@ -117,11 +117,9 @@ public final class DdlCommitter {
         }
         resources.activity().setPhase(SessionActivity.Phase.COMMITTING, null);
         TransactionId id = completesStatement ? allocateId(peekRequestId()) : runner.allocateInternalTransactionId();
-        CommitReport report = resources
-                .coordinator()
-                .changeCatalog(
-                        new CatalogChange(catalog, writes, id, createSignature(digest), rebaser, resources.locks()),
-                        cancellation);
+        CommitReport report = changeCatalog(
+                new CatalogChange(catalog, writes, id, createSignature(digest), rebaser, resources.locks()),
+                cancellation);
         if (report == null) {
             return null;
         }
@@ -130,6 +128,26 @@ public final class DdlCommitter {
             recordCommit(report.timestamps().getLast());
         }
         return rowCount;
+    }
+
+    /** A change with writes shows their progress, and ends with its client. */
+    private @Nullable CommitReport changeCatalog(CatalogChange change, Cancellation cancellation) {
+        if (change.writes().isEmpty()) {
+            return resources.coordinator().changeCatalog(change, cancellation);
+        }
+        SessionActivity activity = resources.activity();
+        activity.beginWrite(false);
+        try {
+            return resources
+                    .coordinator()
+                    .changeCatalog(
+                            change,
+                            cancellation,
+                            execution -> activity.setPhase(SessionActivity.Phase.COMMITTING, execution));
+        } finally {
+            activity.endWrite();
+            activity.setPhase(SessionActivity.Phase.COMMITTING, null);
+        }
     }
 
     private @Nullable Long commitWithEarlierWrites(TransactionId earlierId, CatalogChange change) {

@@ -67,4 +67,9 @@ public record SessionResources(
             writer.writeDiagnostic(severity, notice);
         }
     }
+
+    /** Runs {@code wait} for another session without the permit of the running call. */
+    void runWithoutPermit(Runnable wait) {
+        activity.runWaiting(() -> work.runWithoutPermit(wait));
+    }
 }

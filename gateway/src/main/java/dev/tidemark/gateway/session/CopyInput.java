@@ -11,7 +11,7 @@ import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.UpdateBatch;
 import dev.tidemark.gateway.admission.MemoryAccount;
 import dev.tidemark.gateway.monitor.SessionActivity;
-import dev.tidemark.gateway.pipeline.ClientInput;
+import dev.tidemark.gateway.statement.ClientInput;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.gateway.wire.FrontendMessage;
 import dev.tidemark.gateway.wire.FrontendMessage.Signal;

@@ -23,6 +23,7 @@ import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.outcome.OutcomeReader;
 import dev.tidemark.gateway.read.QueueHeadReader;
+import dev.tidemark.gateway.stage.Stage;
 import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.CommittedResults;
@@ -48,10 +49,13 @@ final class CommitRound {
     /** A large transaction makes its first attempt once a catch-up takes less than this, or is no faster than the last. */
     private static final long CAUGHT_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** A linear statement also does so after a catch-up of at most this many updates, whose duration is that of its round trips. */
+    /** It also does so after a catch-up of at most this many updates that have no fan-out, because the next would take as long. */
     private static final int CAUGHT_UP_UPDATE_COUNT = 256;
 
     private static final int MAX_INITIAL_CATCH_UP_COUNT = 8;
+
+    /** A stage with few updates to catch up on waits for an older one up to this many times in a row. */
+    private static final int MAX_CONSECUTIVE_WAIT_COUNT = 8;
 
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
@@ -65,9 +69,14 @@ final class CommitRound {
     private final ReservationPolicy reservations;
     private final JoinedRowLease lease;
     private final RequiredLocks requiredLocks;
+    private final long startNanos;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
     private long catchUpStartNanos;
+
+    /** The number of updates that the transaction had read before the last catch-up. */
+    private long earlierChangeCount;
+
     private int mismatchCount;
     private boolean holdsReservation;
 
@@ -89,7 +98,8 @@ final class CommitRound {
         reservations = new ReservationPolicy(ownerId);
         lease = new JoinedRowLease(state, evaluator, ownerId);
         requiredLocks = new RequiredLocks(state, evaluator);
-        catchUpStartNanos = cluster.platform().getNanos();
+        startNanos = cluster.platform().getNanos();
+        catchUpStartNanos = startNanos;
     }
 
     /**
@@ -109,6 +119,8 @@ final class CommitRound {
                 throw new PlanChangedException();
             }
             throw e;
+        } finally {
+            state.getAdmission().releasePermit();
         }
     }
 
@@ -131,6 +143,7 @@ final class CommitRound {
             liveTransaction.prefetchReads();
             // The outcomes are read while the statements are evaluated, which saves nearly every write a round trip.
             liveTransaction.evaluateStatements();
+            state.getAdmission().recordEvaluation(liveTransaction);
             CommitReport result = outcomes.replayIfRecorded(recordedOutcomes);
             result = result != null || liveTransaction.isSmall() ? result : prepareLargeTransaction();
             result = result == null ? attemptCommit() : result;
@@ -155,6 +168,7 @@ final class CommitRound {
      * there: a failure at a timestamp from after its arrival is as valid as a read, and needs no place in the log.
      */
     private @Nullable CommitReport prepareLargeTransaction() {
+        state.getAdmission().admitCatchUp(evaluator);
         if (RequestBuilder.isLinear(liveTransaction)) {
             liveTransaction.startStaging();
         }
@@ -169,15 +183,13 @@ final class CommitRound {
                 evaluator.openStage().prepareCommit(false);
             }
             state.setPhase(Progress.Phase.CATCHING_UP);
-            long changeCount = state.getSource().getChangeCount();
             catchUpToLatestSnapshot();
             liveTransaction.evaluateStatements();
             liveTransaction.checkStagedKeys();
             long durationNanos = cluster.platform().getNanos() - catchUpStartNanos;
             hasCaughtUp = liveTransaction.getError() != null
                     || durationNanos < CAUGHT_UP_NANOS
-                    || (RequestBuilder.isLinear(liveTransaction)
-                            && state.getSource().getChangeCount() - changeCount <= CAUGHT_UP_UPDATE_COUNT)
+                    || wasCatchUpShort()
                     || mayLeaseRows(durationNanos)
                     || durationNanos >= previousDurationNanos
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
@@ -226,7 +238,8 @@ final class CommitRound {
                     newCatalog,
                     writtenTables,
                     mayFold,
-                    reservations.addCatalogTimeout(reservation),
+                    reservations.addCatalogTimeout(
+                            reservation, cluster.platform().getNanos() - startNanos),
                     head,
                     refills,
                     locks,
@@ -316,7 +329,7 @@ final class CommitRound {
         if (mayLeaseRows(catchUpNanos) && lease.reviseLease(mismatch.timestamp(), catchUpNanos)) {
             catchUpToLatestSnapshot();
         } else if (mismatch.retryDelayMicros() == 0) {
-            catchUpStartNanos = cluster.platform().getNanos();
+            startCatchUp();
             evaluator.moveTo(mismatch.timestamp());
         } else {
             cluster.platform()
@@ -338,6 +351,7 @@ final class CommitRound {
         holdsReservation = false;
         lease.releaseRows();
         countMismatch();
+        state.getAdmission().releasePermit();
         requiredLocks.awaitLocks();
         state.setPhase(Progress.Phase.CATCHING_UP);
         catchUpToLatestSnapshot();
@@ -352,19 +366,45 @@ final class CommitRound {
                 && evaluator.findFanOut() != null;
     }
 
-    /** It waits for about a second at most, so the next attempt renews the reservations of a stage and stays close to the end of the log. */
+    /** Each wait takes about a second at most, so that a transaction with many updates stays close to the end of the log. */
     private void awaitReservation(ReservationId reservationId) {
         holdsReservation = false;
         lease.releaseRows();
+        long ownStageId =
+                reservationId.kind() == ReservationId.Kind.STAGE_READS && evaluator.getStage() instanceof Stage stage
+                        ? stage.getId()
+                        : 0;
+        // Stages that wait for each other would pile up without their permits.
+        if (ownStageId == 0) {
+            state.getAdmission().releasePermit();
+        }
         Consumer<Runnable> runner =
                 Objects.requireNonNullElse(state.getOptions().leaseWaitRunner(), Runnable::run);
-        runner.accept(() -> cluster.sequencer().awaitReservation(reservationId, 0, state.getCancellation()));
+        int maxWaitCount = ownStageId != 0 && wasCatchUpShort() ? MAX_CONSECUTIVE_WAIT_COUNT : 1;
+        runner.accept(() -> {
+            boolean isHeld = true;
+            for (int count = 0; isHeld && count < maxWaitCount; count++) {
+                isHeld = cluster.sequencer().awaitReservation(reservationId, ownStageId, state.getCancellation());
+            }
+        });
+        state.getAdmission().admitCatchUp(evaluator);
         state.setPhase(Progress.Phase.CATCHING_UP);
         catchUpToLatestSnapshot();
     }
 
-    private void catchUpToLatestSnapshot() {
+    /** Returns whether the duration of the last catch-up did not depend on its updates. */
+    private boolean wasCatchUpShort() {
+        return state.getSource().getChangeCount() - earlierChangeCount <= CAUGHT_UP_UPDATE_COUNT
+                && (RequestBuilder.isLinear(liveTransaction) || evaluator.findFanOut() == null);
+    }
+
+    private void startCatchUp() {
         catchUpStartNanos = cluster.platform().getNanos();
+        earlierChangeCount = state.getSource().getChangeCount();
+    }
+
+    private void catchUpToLatestSnapshot() {
+        startCatchUp();
         evaluator.moveTo(refreshSnapshot());
     }
 

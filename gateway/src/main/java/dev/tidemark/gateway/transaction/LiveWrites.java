@@ -59,6 +59,15 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
         if (statements.stream().anyMatch(statement -> statement.input() != null)) {
             return false;
         }
+        try {
+            state.getAdmission().admitEvaluation(statements);
+            return evaluateLastStatements(statements, options);
+        } finally {
+            state.getAdmission().releasePermit();
+        }
+    }
+
+    private boolean evaluateLastStatements(List<Statement> statements, WriteOptions options) {
         prefetchKeys(statements, options);
         return snapshot.tryEvaluatePending(evaluator -> {
             LiveTransaction liveTransaction = evaluator.getLiveTransaction();
@@ -78,10 +87,12 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
     @Override
     public StatementResult bufferWrite(Statement statement, WriteOptions options) {
         try {
+            state.getAdmission().admitEvaluation(List.of(statement));
             StepEvaluator evaluator = openEvaluator(options);
             int index = steps.getAnsweredCount();
             boolean areKeysChecked = snapshot.evaluateNext(statement, () -> evaluateWrite(evaluator, index));
             hasUncheckedKeys |= !areKeysChecked;
+            state.getAdmission().recordEvaluation(evaluator.getLiveTransaction());
             LiveStatement write = evaluator.getLiveTransaction().getStatements().get(index);
             if (write.readsTables() || (options.mode() == WriteOptions.Mode.ATOMIC && areKeysChecked)) {
                 write.markReceived();
@@ -99,6 +110,8 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
                 steps.recordFailedWrite(statement, e.getError());
             }
             throw e;
+        } finally {
+            state.getAdmission().releasePermit();
         }
     }
 

@@ -82,6 +82,18 @@ final class PipelineCommit {
     private CommitReport runRound(@Nullable StepEvaluator atSnapshot) {
         int unitEnd = findUnitEnd();
         int endIndex = atSnapshot != null ? unitEnd : findRoundEnd(unitEnd);
+        try {
+            if (atSnapshot == null) {
+                state.getAdmission().admitEvaluation(listStatements(endIndex));
+            }
+            return runAdmittedRound(atSnapshot, unitEnd, endIndex);
+        } finally {
+            state.getAdmission().releasePermit();
+        }
+    }
+
+    private CommitReport runAdmittedRound(@Nullable StepEvaluator atSnapshot, int unitEnd, int maxEndIndex) {
+        int endIndex = maxEndIndex;
         ClusterSnapshot clusterSnapshot = state.getServices()
                 .getDelayedSnapshot(
                         state.getOptions().lastCommitTimestamp(), atSnapshot == null && isSinglePointAccess());
@@ -99,7 +111,11 @@ final class PipelineCommit {
                 if (overlap != null) {
                     OverlapCheck.OverlapException awaited = overlap;
                     overlap = null;
+                    state.getAdmission().releasePermit();
                     evaluator.awaitOlderWrites(awaited);
+                    if (state.getAdmission().admitEvaluation(statements)) {
+                        evaluator.moveTo(state.refreshSnapshot());
+                    }
                 } else if (isRepeatable && statements.size() == 1) {
                     evaluator.enableOverlapCheck();
                 }

@@ -1,14 +1,20 @@
 package dev.tidemark.gateway.transaction;
 
+import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.protocol.AdvisoryLockHolder;
+import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.RowLocks;
+import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * {@link CommitRound} uses it.
  */
 final class RequiredLocks {
+    /** After this many waits, each of which ended with other first rows, a clause with a LIMIT also locks later rows. */
+    private static final int MAX_PLAIN_WAIT_COUNT = 1;
+
+    private static final int INITIAL_SPARE_COUNT = 32;
+    private static final int MAX_SPARE_COUNT = 1_024;
+
     private final TransactionState state;
     private final StepEvaluator evaluator;
 
@@ -29,7 +41,13 @@ final class RequiredLocks {
     /** Whether the sequencer has reported a lock in one of the tables. */
     private boolean listsRows;
 
-    private record Rows(LockCandidates candidates, long timeoutMillis) {}
+    private int waitCount;
+
+    /** The locks of rows that follow the required ones. Other claims skip them, so they become the first rows in turn. */
+    private Set<RowLock> spareLocks = Set.of();
+
+    /** {@code extended} has the same first rows as {@code candidates} and further ones, or is absent. */
+    private record Rows(LockCandidates candidates, @Nullable LockCandidates extended, long timeoutMillis) {}
 
     RequiredLocks(TransactionState state, StepEvaluator evaluator) {
         this.state = state;
@@ -69,9 +87,10 @@ final class RequiredLocks {
                     // A statement that fails has no effect, but a fold may make it succeed.
                     if (listsRows && index < liveTransaction.getSucceededCount()) {
                         long rowCount = plan.lock().evaluateRowCount(statement.context());
-                        StatementContext context = plan.lock().bindParameters(statement.context(), List.of(), rowCount);
+                        LockCandidates candidates = readCandidates(index, plan, rowCount);
                         rows.add(new Rows(
-                                LockCandidates.read(evaluator, index, plan, context, rowCount),
+                                candidates,
+                                candidates.isTruncated() ? readExtendedCandidates(index, plan, rowCount) : null,
                                 clauses.timeoutMillis()));
                     }
                 }
@@ -86,9 +105,34 @@ final class RequiredLocks {
             requiredLocks = rows.stream()
                     .flatMap(planRows -> planRows.candidates().listLocks().stream())
                     .toList();
-            state.getLocks().releaseTentativeLocksExcept(Set.copyOf(requiredLocks));
+            state.getLocks().releaseTentativeLocksExcept(Sets.union(Set.copyOf(requiredLocks), spareLocks));
         }
         return state.getLocks().describeLocks(new RowLocks.Required(List.copyOf(tableIds), requiredLocks));
+    }
+
+    private LockCandidates readCandidates(int statementIndex, LockingClauses.Plan plan, long maxCount) {
+        StatementContext context = plan.lock()
+                .bindParameters(
+                        evaluator.getSteps().getStatement(statementIndex).context(), List.of(), maxCount);
+        return LockCandidates.read(evaluator, statementIndex, plan, context, maxCount);
+    }
+
+    /** Returns null unless other claims keep taking the first {@code rowCount} rows of {@code plan}. */
+    private @Nullable LockCandidates readExtendedCandidates(
+            int statementIndex, LockingClauses.Plan plan, long rowCount) {
+        if (waitCount < MAX_PLAIN_WAIT_COUNT || rowCount == 0 || rowCount > MAX_SPARE_COUNT) {
+            return null;
+        }
+        long spareCount = Math.min(MAX_SPARE_COUNT, (INITIAL_SPARE_COUNT + rowCount) * waitCount * waitCount);
+        try {
+            return readCandidates(statementIndex, plan, rowCount + spareCount);
+        } catch (SqlException e) {
+            // The error may be that of a row that the statement does not need.
+            if (e.getState().isDataError()) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     /**
@@ -97,6 +141,51 @@ final class RequiredLocks {
      */
     void awaitLocks() {
         listsRows = true;
+        waitCount += lastRows.isEmpty() ? 0 : 1;
+        lockSpareRows();
+        try {
+            lockRequiredRows();
+        } catch (SqlException e) {
+            if (!e.getError().equals(LockRequest.DEADLOCK) || (spareLocks.isEmpty() && holdsConfirmedLock())) {
+                throw e;
+            }
+            // No result depends on the tentative locks, and the cycle may end without them.
+            spareLocks = Set.of();
+            waitCount = 0;
+            state.getLocks().releaseTentativeLocksExcept(Set.of());
+        }
+    }
+
+    private boolean holdsConfirmedLock() {
+        return (state.getLocks().describeLocks(null) instanceof RowLocks locks && locks.held() != null)
+                || (state.getOptions().session() instanceof LockingSession session && session.findHolder() != null);
+    }
+
+    /** Locks as many of the first available rows as each clause needs. Those that it has locked before count as available. */
+    private void lockSpareRows() {
+        Set<RowLock> grantedLocks = new HashSet<>();
+        for (Rows rows : lastRows) {
+            if (rows.extended() instanceof LockCandidates extended) {
+                TransactionLocks.Batch batch = new TransactionLocks.Batch(
+                        extended.targets().stream()
+                                .map(target -> new LockRequest.Target(
+                                        target.tableId(), target.mode(), LockingClause.WaitPolicy.SKIP_LOCKED))
+                                .toList(),
+                        extended.candidates().stream()
+                                .filter(row -> Collections.disjoint(grantedLocks, row.listLocks(extended.targets())))
+                                .toList(),
+                        rows.candidates().candidates().size(),
+                        evaluator.getLiveTransaction().getTimestamp(),
+                        true,
+                        0);
+                grantedLocks.addAll(TransactionLocks.listGrantedLocks(
+                        batch, state.getLocks().acquireLocks(batch, List.of())));
+            }
+        }
+        spareLocks = grantedLocks;
+    }
+
+    private void lockRequiredRows() {
         for (Rows rows : lastRows) {
             for (List<LockCandidates.Candidate> batch : rows.candidates().listBatches()) {
                 state.getLocks()

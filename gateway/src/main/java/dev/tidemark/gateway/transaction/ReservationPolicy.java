@@ -30,6 +30,12 @@ final class ReservationPolicy {
     /** After this many requests with an outdated catalog, the round asks to defer other DDL. */
     private static final int MAX_UNRESERVED_CATALOG_MISMATCH_COUNT = 2;
 
+    /** A round that has taken this long does so at once, because it would probably lose two more races with DDL. */
+    private static final long MIN_SLOW_ROUND_MICROS = 250_000;
+
+    /** Until it has measured that, a round assumes that planning again takes as long as the round has, up to this time. */
+    private static final long MAX_ASSUMED_PLANNING_MICROS = 1_000_000;
+
     private final long ownerId;
 
     /** The shortest call to the sequencer so far, because a deferred one says nothing about the log's latency; or 0. */
@@ -81,15 +87,18 @@ final class ReservationPolicy {
                 0);
     }
 
-    /** Returns {@code terms}, with a reservation of the catalog if DDL keeps preceding the round's requests. */
+    /** Returns {@code terms}, with a reservation of the catalog if DDL is likely to keep preceding the requests of a round that has taken {@code roundNanos}. */
     @Nullable
-    ReservationRequest addCatalogTimeout(@Nullable ReservationRequest terms) {
+    ReservationRequest addCatalogTimeout(@Nullable ReservationRequest terms, long roundNanos) {
         int doublingCount = catalogMismatchCount - MAX_UNRESERVED_CATALOG_MISMATCH_COUNT;
-        if (doublingCount < 0) {
+        long roundMicros = TimeUnit.NANOSECONDS.toMicros(roundNanos);
+        if (doublingCount < 0 && roundMicros < MIN_SLOW_ROUND_MICROS) {
             return terms;
         }
-        long timeoutMicros = (MIN_TIMEOUT_MICROS << Math.min(doublingCount, MAX_GRANTED_COUNT))
-                + CATCH_UP_FACTOR * maxOutdatedMicros;
+        long outdatedMicros =
+                Math.max(maxOutdatedMicros, doublingCount < 0 ? Math.min(roundMicros, MAX_ASSUMED_PLANNING_MICROS) : 0);
+        long timeoutMicros = (MIN_TIMEOUT_MICROS << Math.clamp(doublingCount, 0, MAX_GRANTED_COUNT))
+                + CATCH_UP_FACTOR * outdatedMicros;
         return terms == null
                 ? new ReservationRequest(ownerId, 0, false, timeoutMicros)
                 : new ReservationRequest(ownerId, terms.timeoutMicros(), terms.evenIfFarBehind(), timeoutMicros);

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.admission.LargeWriteQueue;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.cluster.Platform;
@@ -23,14 +24,17 @@ public record TransactionServices(
         LockLeaseRenewer lockLeases,
         SnapshotDelay snapshotDelay,
         SentPlans sentPlans,
-        CheapPlans cheapPlans) {
+        CheapPlans cheapPlans,
+        LargePlans largePlans,
+        LargeWriteQueue largeWrites) {
     public static TransactionServices create(
             int nodeId,
             RequestLimits limits,
             QueryResources resources,
             ClusterClient cluster,
             Transport transport,
-            ReadCaches caches) {
+            ReadCaches caches,
+            LargeWriteQueue largeWrites) {
         Platform platform = cluster.platform();
         WorkerClient workers = WorkerClient.create(nodeId, cluster, transport, caches, limits.getMaxSentKeyCount());
         return new TransactionServices(
@@ -42,7 +46,9 @@ public record TransactionServices(
                 new LockLeaseRenewer(cluster.sequencer(), platform, cluster.shutdown()),
                 new SnapshotDelay(),
                 new SentPlans(),
-                new CheapPlans());
+                new CheapPlans(),
+                new LargePlans(),
+                largeWrites);
     }
 
     /** Returns the snapshot at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */

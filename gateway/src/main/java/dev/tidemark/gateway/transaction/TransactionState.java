@@ -37,6 +37,7 @@ public final class TransactionState implements AutoCloseable {
     private final long arrivalTimestamp;
     private final DataflowLimits limits;
     private final ClusterSource source;
+    private final WriteAdmission admission = new WriteAdmission(this);
 
     private Cancellation cancellation = new Cancellation();
     private Catalog catalog;
@@ -284,6 +285,14 @@ public final class TransactionState implements AutoCloseable {
         catalogBuilder = builder;
     }
 
+    WriteAdmission getAdmission() {
+        return admission;
+    }
+
+    Progress.Phase getPhase() {
+        return phase;
+    }
+
     void setPhase(Progress.Phase current) {
         phase = current;
     }
@@ -306,6 +315,7 @@ public final class TransactionState implements AutoCloseable {
 
     @Override
     public void close() {
+        admission.releasePermit();
         releaseLocks();
         limits.memory().close();
         if (snapshot != null) {

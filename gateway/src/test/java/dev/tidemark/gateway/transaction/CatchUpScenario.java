@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -95,8 +96,11 @@ record CatchUpScenario(
             Transaction transaction = session.beginTransaction();
             List<Object> results = answerStatements(session, transaction, answered);
             concurrentWrites.stream().limit(1).forEach(session::executeElsewhere);
+            // Two actors that refresh one gateway's snapshot would block outside of the simulation.
+            ScriptedSession writer = new ScriptedSession(
+                    session, new SimulatedGateway(session.platform, session.cluster, limits, Map.of()));
             session.platform.runInBackground(
-                    () -> concurrentWrites.stream().skip(1).forEach(session::executeElsewhere));
+                    () -> concurrentWrites.stream().skip(1).forEach(writer::executeElsewhere));
             SqlError error = session.commit(transaction, queued).error();
             session.platform.sleep(TimeUnit.SECONDS.toNanos(2), new Cancellation());
             laterWrites.forEach(session::executeElsewhere);

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single situations of the commit path, in simulated time. */
@@ -255,8 +256,8 @@ class CommitScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 400, 1_000})
-    void slowWriteCommitsBesideContinuousDdl(int workerDelayMillis) {
+    @CsvSource({"100, 4", "400, 2", "1000, 2"})
+    void slowWriteCommitsBesideContinuousDdl(int workerDelayMillis, int expectedAttemptCount) {
         cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(workerDelayMillis));
         CompletableFuture<CommitReport> report = new CompletableFuture<>();
         SimulatedClient migration = createClient("migration");
@@ -271,7 +272,7 @@ class CommitScenarioTest {
         runToCompletion(() -> report.complete(client.executeWrite("INSERT INTO audit VALUES (1, 2)", REQUEST_ID)));
 
         assertThat(report.join().error()).isNull();
-        assertThat(report.join().statistics().attemptCount()).isEqualTo(4);
+        assertThat(report.join().statistics().attemptCount()).isEqualTo(expectedAttemptCount);
     }
 
     @Test

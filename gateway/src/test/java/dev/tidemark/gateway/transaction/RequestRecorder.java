@@ -20,6 +20,7 @@ import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.admission.LargeWriteQueue;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.cluster.LeaderCaller;
@@ -74,7 +75,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
             resources,
             ClusterClient.create(Platform.SYSTEM, this),
             this,
-            ReadCaches.create(resources.memory(), Platform.SYSTEM));
+            ReadCaches.create(resources.memory(), Platform.SYSTEM),
+            LargeWriteQueue.createDefault(resources.memory()));
     private final ClusterState initialState = createState();
     private final Sequencer sequencer = createSequencer(
             Sequencer.Resources.createSerial(MAX_TAIL_BYTES), SequencerMetrics.register(new SimpleMeterRegistry()));

@@ -4,6 +4,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
+import dev.tidemark.gateway.admission.LargeWriteQueue;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
@@ -18,6 +19,7 @@ final class SimulatedGateway {
     private final RequestLimits limits;
     private final Map<String, ExecutablePlan> plans;
     private final ReadCaches caches;
+    private final LargeWriteQueue largeWrites;
     private final SequenceClient sequences;
     private Supplier<QueryResources> resources = QueryResources::createStandalone;
 
@@ -32,6 +34,8 @@ final class SimulatedGateway {
         this.plans = plans;
         sequences = new SequenceClient(cluster, platform);
         caches = ReadCaches.create(QueryResources.createStandalone().memory(), platform);
+        largeWrites =
+                new LargeWriteQueue(platform, QueryResources.createStandalone().memory(), 2);
     }
 
     Map<String, ExecutablePlan> getPlans() {
@@ -56,6 +60,6 @@ final class SimulatedGateway {
         ClusterClient own = ClusterClient.create(platform, cluster);
         ClusterClient client = new ClusterClient(
                 platform, cluster, own.snapshots(), own.sequencer(), sequences, own.holds(), own.shutdown());
-        return TransactionServices.create(0, limits, resources.get(), client, cluster, caches);
+        return TransactionServices.create(0, limits, resources.get(), client, cluster, caches, largeWrites);
     }
 }

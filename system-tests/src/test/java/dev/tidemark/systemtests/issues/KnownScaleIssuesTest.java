@@ -7,8 +7,6 @@ import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.gateway.WireClient;
-import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,28 +28,6 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
                     loader,
                     "CREATE TABLE readings (id int PRIMARY KEY, sensor_id int)",
                     "INSERT INTO readings SELECT n, n % 500 FROM generate_series(1, " + ROW_COUNT + ") n");
-        }
-    }
-
-    /** A gateway runs 1,024 such writes at once. {@code pg_sleep} stands for a catch-up that does not end. */
-    @Test
-    void writeRunsBesideEndlessWritesWhoseClientsHaveDisconnected() throws Exception {
-        try (TestCluster busyCluster = TestCluster.start(1, "partitions=1");
-                Connection writer = busyCluster.connect()) {
-            executeAll(
-                    writer,
-                    "CREATE TABLE delays AS SELECT 600 AS seconds",
-                    "CREATE TABLE results (result text)",
-                    "CREATE TABLE counters AS SELECT 0 AS total");
-            for (int index = 0; index < 1_100; index++) {
-                WireClient.connect(busyCluster.getSqlPort(1))
-                        .addMessage('Q', "INSERT INTO results SELECT pg_sleep(seconds)::text FROM delays")
-                        .send()
-                        .close();
-            }
-            executeAll(writer, "SET statement_timeout = '4s'");
-
-            allowFailure("K552", () -> assertSuccess(writer, "UPDATE counters SET total = total + 1"));
         }
     }
 

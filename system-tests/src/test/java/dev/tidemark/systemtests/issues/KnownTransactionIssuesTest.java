@@ -10,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.server.support.Polling;
-import java.sql.Connection;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -144,27 +143,6 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
         executeAll(otherClient, "UPDATE rates SET cents = 250 WHERE id = 2");
 
         allowFailure("K582", () -> assertSuccess(client, "COMMIT"));
-    }
-
-    @Test
-    void sharedAdvisoryLockQueuesBehindAnExclusiveWaiter() throws Exception {
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-                Connection holder = openSession()) {
-            executeAll(holder, "SELECT pg_advisory_lock_shared(5)");
-            Future<String> waiter = threads.submit(() -> executeForSqlState(client, "SELECT pg_advisory_xact_lock(5)"));
-            await().atMost(Duration.ofMinutes(2))
-                    .until(() -> waiter.isDone()
-                            || countStatements("SELECT pg_advisory_xact_lock", "started_at < now() - interval '1 s'")
-                                    > 0);
-
-            long grantCount = readLong(otherClient, "SELECT pg_try_advisory_xact_lock_shared(5)::int");
-
-            allowFailure(
-                    "K560",
-                    () -> assertThat(grantCount)
-                            .as("shared locks granted ahead of the waiter")
-                            .isZero());
-        }
     }
 
     @Test

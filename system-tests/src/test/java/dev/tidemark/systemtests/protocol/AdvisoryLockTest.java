@@ -1,8 +1,10 @@
 package dev.tidemark.systemtests.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.gateway.WireClient;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,21 @@ class AdvisoryLockTest extends ProtocolFixture {
         assertThat(isAvailable("1")).isFalse();
         client.runQuery("DISCARD ALL");
         assertThat(isAvailable("1")).isTrue();
+    }
+
+    @Test
+    void sharedLockQueuesBehindAnExclusiveWaiter() {
+        client.runQuery("SELECT pg_advisory_lock_shared(1)");
+        try (WireClient waiter = connect(3)) {
+            waiter.addMessage('Q', "SELECT pg_advisory_xact_lock(1)").send();
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> observer.queryRow("SELECT pg_try_advisory_xact_lock_shared(1)")
+                            .equals("f"));
+            client.runQuery("SELECT pg_advisory_unlock_all()");
+
+            assertThat(waiter.readUntilReady()).endsWith(GRANTED);
+        }
     }
 
     @Test

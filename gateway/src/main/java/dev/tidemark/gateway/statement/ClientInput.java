@@ -1,4 +1,4 @@
-package dev.tidemark.gateway.pipeline;
+package dev.tidemark.gateway.statement;
 
 import dev.tidemark.dataflow.source.UpdateCursor;
 
