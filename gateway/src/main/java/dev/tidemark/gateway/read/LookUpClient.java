@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.LookUpProtocol;
@@ -138,8 +139,9 @@ public final class LookUpClient {
 
     /** Sends one call. {@code listener} gets its response, or null if it has failed, and the time of that. */
     void callWorker(Destination worker, List<LookUp> lookUps, ObjLongConsumer<@Nullable LookUpResults> listener) {
-        long startNanos = worker.isOnOtherHost ? platform.getNanos() : 0;
         boolean detectsLag = worker.isOnOtherHost && routes.isPaced();
+        long startNanos = worker.isOnOtherHost ? platform.getNanos() : 0;
+        boolean mayWait = detectsLag && mayWait(worker, lookUps);
         if (detectsLag) {
             lagDetector.recordCall(worker.nodeId, startNanos);
         }
@@ -158,6 +160,7 @@ public final class LookUpClient {
                         }
                         if (detectsLag) {
                             lagDetector.recordResponse(worker.nodeId, response.frontier(), endNanos);
+                            lagDetector.recordLatency(worker.nodeId, endNanos - startNanos, mayWait, endNanos);
                         }
                     }
                     listener.accept(response, endNanos);
@@ -175,6 +178,10 @@ public final class LookUpClient {
                 callWorker(worker, List.of(), (_, _) -> {});
             }
         }
+    }
+
+    private static boolean mayWait(Destination worker, List<LookUp> lookUps) {
+        return Iterables.any(lookUps, lookUp -> lookUp.getMinTimestamp() > worker.frontier);
     }
 
     private void recordRoundTrip(long nanos) {

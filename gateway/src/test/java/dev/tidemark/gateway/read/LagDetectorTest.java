@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LagDetectorTest {
@@ -60,14 +61,33 @@ class LagDetectorTest {
     }
 
     @Test
+    void callThatMayHaveWaitedForTheFrontierOnlyLowersTheLatency() {
+        detector.recordLatency(1, 1_000 * MAX_DELAY_NANOS, true, nowNanos);
+        assertThat(countAvoidedRounds(1)).isZero();
+
+        detector.recordLatency(1, 16 * MAX_DELAY_NANOS, false, nowNanos);
+        assertThat(countAvoidedRounds(1)).isEqualTo(75);
+
+        IntStream.range(0, 10).forEach(_ -> detector.recordLatency(1, 0, true, nowNanos));
+        assertThat(countAvoidedRounds(1)).isZero();
+    }
+
+    @Test
     void eachGroupKeepsAReplica() {
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 10_000; step++) {
             nowNanos += random.nextLong(PROBE_INTERVAL_NANOS);
             detector.recordCall(random.nextInt(1, 7), nowNanos);
             answerCall(random.nextInt(1, 7), (nowNanos - random.nextLong(10 * MAX_DELAY_NANOS)) / 1_000);
+            detector.recordLatency(random.nextInt(1, 7), random.nextLong(10 * MAX_DELAY_NANOS), false, nowNanos);
             assertThat(GROUPS).noneMatch(findLaggingWorkers()::containsAll);
         }
+    }
+
+    private long countAvoidedRounds(int nodeId) {
+        return IntStream.range(0, 100)
+                .filter(_ -> findLaggingWorkers().contains(nodeId))
+                .count();
     }
 
     private void answerCall(int nodeId, long frontier) {

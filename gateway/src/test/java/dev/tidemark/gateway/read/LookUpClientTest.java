@@ -152,6 +152,27 @@ class LookUpClientTest implements Transport {
     }
 
     @Test
+    void workerWithALongQueueIsAvoidedInALargeCluster() {
+        ManualClock clock = new ManualClock();
+        chooser = new ReplicaChooser(0, clock);
+        client = new LookUpClient(this, clock, chooser);
+        topology = createTopology(4);
+        startCall(1, 0);
+        List<SentCall> sent = Stream.generate(this::takeCall).limit(4).toList();
+        SentCall queued = sent.getLast();
+        for (SentCall call : sent) {
+            clock.nowNanos += call.equals(queued) ? 100 * LagDetector.MAX_EXTRA_DELAY_NANOS : 0;
+            call.sendRows();
+        }
+
+        client.updateLaggingWorkers();
+        client.updateLaggingWorkers();
+
+        List<Integer> group = topology.replicas().get((queued.nodeId() - 1) / REPLICA_COUNT);
+        assertThat(chooser.chooseReplica(topology, group, Set.of(), 0, true)).isNotEqualTo(queued.nodeId());
+    }
+
+    @Test
     void failureOfOneGroupLeavesNoResult() {
         topology = createTopology(2);
         LookUpCall call = startCall(1, 1);
