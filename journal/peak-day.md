@@ -142,3 +142,13 @@ A second run on that cluster held 0.75 for five minutes, at 29 / 88 ms for corre
 5. Attach a profiler only outside the measured steps.
 
 Not measured: more than 12 dedicated workers, a zone that stays down until its partitions are copied, gateways on the clients' hosts, and larger ingest batches. Each client has its own connection, so nothing can combine a gateway's remaining packets.
+
+## Sixth run: questions
+
+These concern the work before release 0.6.0. One machine has neither the cores for 400,000 events/s beside 610 million rows, nor a disk and a page cache for each worker.
+
+1. Which thread of a worker waits, and for what, when it falls 0.5 s behind the log?
+2. What does each of an operator's actions cost the corrections, the expiry and the hold writers at the brief's load, against the undisturbed minute of the same run?
+3. Are 400,000 upserted rows/s with random keys sustained, and what limits them?
+
+The smallest cluster that holds those rows and that load has 3 log replicas, 12 workers that are also gateways, and 3 generators.
