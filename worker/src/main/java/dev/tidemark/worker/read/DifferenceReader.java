@@ -25,6 +25,9 @@ final class DifferenceReader {
     private final Version before;
     private final Version after;
 
+    /** Whether the row of a key can differ only if that key has a new version. An index entry outlives changes of its row. */
+    private final boolean changesHaveVersions;
+
     private record Version(Snapshot entries, Snapshot rows) {}
 
     DifferenceReader(StoredTable table, ReadPath path, Page page, long afterTimestamp) {
@@ -33,6 +36,9 @@ final class DifferenceReader {
         this.page = page;
         this.before = openVersion(afterTimestamp);
         this.after = openVersion(page.getRequest().timestamp());
+        this.changesHaveVersions = path.source() == table
+                && !table.getHistory()
+                        .hasRangeDeletion(afterTimestamp, page.getRequest().timestamp());
     }
 
     /** Returns whether this is expected to be faster than a {@link HistoryReader}. */
@@ -92,6 +98,10 @@ final class DifferenceReader {
     private boolean tryCompareKey(byte[] key) {
         if (!page.tryVisit()) {
             return false;
+        }
+        if (changesHaveVersions
+                && !after.entries().mayHaveNewVersion(key, before.entries().getTimestamp())) {
+            return true;
         }
         byte[] oldRow = findRow(before, key);
         byte[] newRow = findRow(after, key);

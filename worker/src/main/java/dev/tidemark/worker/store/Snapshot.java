@@ -47,6 +47,20 @@ public final class Snapshot {
     }
 
     /**
+     * Returns false only if {@code key} has received no version after {@code afterTimestamp}, which must be retained. It reads only the layers that end
+     * after that, and ignores range deletions.
+     */
+    public boolean mayHaveNewVersion(byte[] key, long afterTimestamp) {
+        long keyHash = Keys.getHash(key, key.length);
+        for (int index = 0; index < lookUpCursors.length; index++) {
+            if (layers.get(index).getMaxTimestamp() > afterTimestamp && findVersion(index, key, keyHash) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
      * Returns a cursor with one entry per key. Deleted keys appear as tombstones, so that the caller can bound its work;
      * they include every key that had a value at a retained timestamp before this one.
      */

@@ -9,6 +9,7 @@ import dev.tidemark.worker.store.Layer;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.RetainedLayers;
 import dev.tidemark.worker.store.RowRangeMatcher;
+import dev.tidemark.worker.store.Snapshot;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +27,7 @@ public final class HistoryCheck implements AutoCloseable {
     private final StoredTable table;
     private final RetainedLayers rows;
     private final RetainedLayers history;
+    private long visitedChangeCount;
 
     /**
      * Retains the layers of {@code table} until {@link #close}.
@@ -51,16 +53,25 @@ public final class HistoryCheck implements AutoCloseable {
 
     /**
      * Returns {@code timestamp} if the staged commit at it has an invalid change among its first ones, or of a row that
-     * was written after {@code since}. The cost does not depend on the size of the stage.
+     * was written after {@code since}. The cost is bounded, and at most proportional to the size of the stage: it searches
+     * the earlier writes for a large stage, and for a smaller one the stage itself.
      */
     public OptionalLong findInvalidStage(long since, long timestamp) {
+        Snapshot earlierRows = rows.openSnapshot(timestamp - 1);
+        AtomicLong changeCount = new AtomicLong();
+        OptionalLong invalid = findChange(timestamp - 1, timestamp, MAX_WINDOW_CHANGE_COUNT, change -> {
+            byte[] key = ChangeHistory.getPrimaryKey(change);
+            return (changeCount.incrementAndGet() <= SAMPLED_CHANGE_COUNT || earlierRows.mayHaveNewVersion(key, since))
+                    && !table.isValidChange(change.readValue(), earlierRows.get(key));
+        });
+        if (invalid.isPresent() || changeCount.get() < MAX_WINDOW_CHANGE_COUNT) {
+            return invalid;
+        }
         boolean hasMissedWrite = history.layers().stream()
                 .anyMatch(layer -> layer.getMinTimestamp() <= timestamp
                         && timestamp <= layer.getMaxTimestamp()
                         && hasMissedWrite(layer, since, timestamp));
-        return hasMissedWrite
-                ? OptionalLong.of(timestamp)
-                : findInvalidChange(timestamp - 1, timestamp, SAMPLED_CHANGE_COUNT);
+        return hasMissedWrite ? OptionalLong.of(timestamp) : OptionalLong.empty();
     }
 
     /**
@@ -95,6 +106,11 @@ public final class HistoryCheck implements AutoCloseable {
                         .asLong();
     }
 
+    /** Returns the number of changes that the searches have visited. */
+    public long getVisitedChangeCount() {
+        return visitedChangeCount;
+    }
+
     @Override
     public void close() {
         rows.close();
@@ -126,16 +142,17 @@ public final class HistoryCheck implements AutoCloseable {
     }
 
     private OptionalLong findChange(long since, long lastTimestamp, long maxCount, Predicate<Cursor> condition) {
-        AtomicLong visitedCount = new AtomicLong();
+        long initialCount = visitedChangeCount;
         AtomicLong matchTimestamp = new AtomicLong();
         ChangeHistory.scanLayers(
                 history.layers(), ChangeHistory.encodePosition(since + 1, new byte[0]), lastTimestamp, change -> {
                     rows.directory().checkOpen();
+                    visitedChangeCount++;
                     if (condition.test(change)) {
                         matchTimestamp.set(change.getTimestamp());
                         return false;
                     }
-                    return visitedCount.incrementAndGet() < maxCount;
+                    return visitedChangeCount - initialCount < maxCount;
                 });
         return matchTimestamp.get() == 0 ? OptionalLong.empty() : OptionalLong.of(matchTimestamp.get());
     }

@@ -22,6 +22,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.worker.DamageReportCheck;
 import dev.tidemark.worker.TestLog;
 import dev.tidemark.worker.TestSchema;
+import dev.tidemark.worker.table.HistoryCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,19 @@ class InvalidChangeTest {
         advanceTimestamp(TWO_SECONDS_MICROS);
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, SORTED_ROW_COUNT, -1));
         log.addChanges(ITEMS_ID, TestSchema.createDeletions(SORTED_ROW_COUNT - 1, SORTED_ROW_COUNT));
+        applyEntry();
+
+        assertStaleCommitIsReported(applyEntry(new ControlRecord.StageCommitted(STAGE_ID)));
+    }
+
+    @Test
+    void sortedStageWithFewerChangesThanTheWindowThatMissedAWriteIsReported() {
+        int rowCount = (int) HistoryCheck.MAX_WINDOW_CHANGE_COUNT / 2;
+        loadItems(rowCount);
+        replica.getReplica().writeCheckpoint();
+        advanceTimestamp(TWO_SECONDS_MICROS);
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, rowCount, -1));
+        log.addChanges(ITEMS_ID, TestSchema.createDeletions(rowCount - 1, rowCount));
         applyEntry();
 
         assertStaleCommitIsReported(applyEntry(new ControlRecord.StageCommitted(STAGE_ID)));
