@@ -79,6 +79,28 @@ public final class ChunkCursor {
         return table.decodeRow(Arrays.copyOfRange(chunk, rowOffset, rowOffset + rowLength));
     }
 
+    /** Returns the array that holds the current row. The caller must not change it. */
+    byte[] getChunk() {
+        return chunk;
+    }
+
+    /**
+     * Fills {@code offsets} with those of the row's first columns in {@link #getChunk}, and last with the end of those columns. It returns false
+     * if the row has too few columns.
+     */
+    boolean tryLocateColumns(int[] offsets) {
+        if (offsets.length - 1 > rowWidth) {
+            return false;
+        }
+        ByteReader reader = openLocatedColumn(0);
+        offsets[0] = reader.getPosition();
+        for (int index = 1; index < offsets.length; index++) {
+            ValueCodec.skipValue(reader);
+            offsets[index] = reader.getPosition();
+        }
+        return true;
+    }
+
     /** Writes the update as a {@link DiffList} of one row. */
     void writeDiffList(ByteWriter writer) {
         DiffList.write(writer, chunk, rowOffset, rowLength, diff);

@@ -33,7 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class DerivedKeyspaceBuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(DerivedKeyspaceBuilder.class);
     private static final int SORT_BUFFER_BYTES = 6 << 20;
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** An accumulation writes each of its groups once for each batch, so a batch should have many rows of each. */
+    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     /** A batch ends after about this much output or time, so that a dropped keyspace or a full disk is noticed soon. */
     private static final long MAX_BATCH_OUTPUT_BYTES = 16 << 20;

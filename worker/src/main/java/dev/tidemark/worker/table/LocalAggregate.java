@@ -129,26 +129,38 @@ public final class LocalAggregate implements DerivedKeyspace {
     @Override
     public boolean tryWriteDeltas(ChunkCursor updates, DeltaSorter deltas, DerivationBudget budget) {
         Accumulator accumulator = createAccumulator();
+        PlainAccumulator plain = PlainAccumulator.tryCreate(definition.accumulation());
         BiConsumer<byte[], byte[]> output =
                 (key, value) -> deltas.reserveEntry().add(key, value);
-        while (updates.next()) {
+        // The sorter adds up the rows that the two accumulators have for one group.
+        Runnable drain = () -> {
+            drainGroups(accumulator, output);
+            if (plain != null) {
+                plain.drainGroups(output);
+            }
+        };
+        for (long rowCount = 1; updates.next(); rowCount++) {
+            boolean isPlain = plain != null && plain.tryAddUpdate(updates);
             try {
-                accumulator.add(updates.copyFullRow(), updates.getDiff());
+                if (!isPlain) {
+                    accumulator.add(updates.copyFullRow(), updates.getDiff());
+                }
             } catch (SqlException e) {
                 // The row was not added for lack of memory, so a later call may continue with it.
                 updates.repeatUpdate();
-                drainGroups(accumulator, output);
+                drain.run();
                 throw e;
             }
-            if (accumulator.isFull()) {
-                drainGroups(accumulator, output);
+            if (accumulator.isFull() || (plain != null && plain.isFull())) {
+                drain.run();
             }
-            if (!budget.allowsBytes(deltas.getByteCount()) || !budget.allowsRow()) {
-                drainGroups(accumulator, output);
+            if ((!isPlain || rowCount % PlainAccumulator.CHANGES_PER_CHECK == 0)
+                    && (!budget.allowsBytes(deltas.getByteCount()) || !budget.allowsRow())) {
+                drain.run();
                 return false;
             }
         }
-        drainGroups(accumulator, output);
+        drain.run();
         return true;
     }
 

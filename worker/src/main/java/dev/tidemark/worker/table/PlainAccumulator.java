@@ -27,9 +27,11 @@ final class PlainAccumulator {
     private static final int MAX_KEY_VALUE_BYTES = DerivedKeys.MAX_COLUMN_BYTES / 4;
 
     /** The time is checked once for this many changes. */
-    private static final int CHANGES_PER_CHECK = 64;
+    static final int CHANGES_PER_CHECK = 64;
 
     private static final int GROUP_OVERHEAD_BYTES = 160;
+
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
     private final int[] keyColumns;
     private final int[] sumColumns;
@@ -43,8 +45,11 @@ final class PlainAccumulator {
     private final int[] newOffsets;
     private final ByteWriter scratch = new ByteWriter(32);
 
+    /** The totals of the current row's group with that row. They are stored only if none overflows. */
+    private final long[] newTotals;
+
     /** The row count and then the sums, by the encoded values of the key columns. */
-    private Map<byte[], long[]> groups = Map.of();
+    private Map<byte[], long[]> groups = createGroups();
 
     private long byteCount;
 
@@ -58,6 +63,7 @@ final class PlainAccumulator {
                         .orElse(-1);
         oldOffsets = new int[columnCount + 1];
         newOffsets = new int[columnCount + 1];
+        newTotals = new long[1 + sumColumns.length];
     }
 
     /** Returns null if {@code accumulation} has a filter, or computes anything but counts and sums of columns. */
@@ -86,9 +92,6 @@ final class PlainAccumulator {
      * It returns -1 without any output if a value has another type, a sum overflows, or {@code budget} does not suffice.
      */
     long tryAccumulate(List<RowChange> changes, DerivationBudget budget, BiConsumer<byte[], byte[]> output) {
-        groups = new Object2ObjectLinkedOpenCustomHashMap<>(
-                Math.min(changes.size(), CHANGES_PER_CHECK), ByteArrays.HASH_STRATEGY);
-        byteCount = 0;
         try {
             for (int index = 0; index < changes.size(); index++) {
                 if (!tryAddChange(changes.get(index))
@@ -99,11 +102,34 @@ final class PlainAccumulator {
             }
             groups.forEach((values, totals) -> writeGroup(values, totals, output));
             return byteCount;
-        } catch (ArithmeticException _) {
-            return -1;
         } finally {
-            groups = Map.of();
+            clearGroups();
         }
+    }
+
+    /** Adds the current update of {@code updates}. It returns false, and adds nothing, if the row lacks a column, a value has another type, or a sum overflows. */
+    boolean tryAddUpdate(ChunkCursor updates) {
+        return updates.tryLocateColumns(newOffsets) && tryAddRow(updates.getChunk(), newOffsets, updates.getDiff());
+    }
+
+    /** Returns whether the groups are so many that the caller should drain them. */
+    boolean isFull() {
+        return byteCount >= MAX_BUFFERED_BYTES;
+    }
+
+    /** Passes the stored key and the additive row of each group that {@link #tryAddUpdate} has altered to {@code output}, and forgets them. */
+    void drainGroups(BiConsumer<byte[], byte[]> output) {
+        groups.forEach((values, totals) -> writeGroup(values, totals, output));
+        clearGroups();
+    }
+
+    private void clearGroups() {
+        groups = groups.isEmpty() ? groups : createGroups();
+        byteCount = 0;
+    }
+
+    private static Map<byte[], long[]> createGroups() {
+        return new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
     }
 
     private boolean tryAddChange(RowChange change) {
@@ -148,7 +174,7 @@ final class PlainAccumulator {
         return true;
     }
 
-    private boolean tryAddRow(byte[] row, int[] offsets, int diff) {
+    private boolean tryAddRow(byte[] row, int[] offsets, long diff) {
         scratch.reset();
         for (int column : keyColumns) {
             int tag = row[offsets[column]];
@@ -159,25 +185,40 @@ final class PlainAccumulator {
             }
             scratch.writeRaw(row, offsets[column], length);
         }
-        long[] totals = new long[1 + sumColumns.length];
-        if (groups.putIfAbsent(scratch.toByteArray(), totals) instanceof long[] existing) {
-            totals = existing;
-        } else {
-            byteCount += GROUP_OVERHEAD_BYTES + scratch.getLength();
+        byte[] keyValues = scratch.toByteArray();
+        long[] totals = groups.get(keyValues);
+        if (!tryComputeTotals(row, offsets, diff, totals)) {
+            return false;
         }
-        totals[0] += diff;
-        for (int index = 0; index < sumColumns.length; index++) {
-            int offset = offsets[sumColumns[index]];
-            if (row[offset] == ValueCodec.NULL) {
-                continue;
-            }
-            if (!isCount[index] && row[offset] != ValueCodec.LONG) {
-                return false;
-            }
-            long value = isCount[index] ? 1 : new ByteReader(row, offset + 1, row.length - offset - 1).readSigned();
-            totals[1 + index] = Math.addExact(totals[1 + index], Math.multiplyExact(value, diff));
+        if (totals == null) {
+            groups.put(keyValues, newTotals.clone());
+            byteCount += GROUP_OVERHEAD_BYTES + keyValues.length + (long) Long.BYTES * sumColumns.length;
+        } else {
+            System.arraycopy(newTotals, 0, totals, 0, totals.length);
         }
         return true;
+    }
+
+    /** Sets {@link #newTotals}. {@code totals} is null for a new group. */
+    private boolean tryComputeTotals(byte[] row, int[] offsets, long diff, long @Nullable [] totals) {
+        try {
+            newTotals[0] = Math.addExact(totals == null ? 0 : totals[0], diff);
+            for (int index = 0; index < sumColumns.length; index++) {
+                int offset = offsets[sumColumns[index]];
+                long value = row[offset] == ValueCodec.NULL ? 0 : 1;
+                if (value != 0 && !isCount[index]) {
+                    if (row[offset] != ValueCodec.LONG) {
+                        return false;
+                    }
+                    value = new ByteReader(row, offset + 1, row.length - offset - 1).readSigned();
+                }
+                newTotals[1 + index] =
+                        Math.addExact(totals == null ? 0 : totals[1 + index], Math.multiplyExact(value, diff));
+            }
+            return true;
+        } catch (ArithmeticException _) {
+            return false;
+        }
     }
 
     private void writeGroup(byte[] keyValues, long[] totals, BiConsumer<byte[], byte[]> output) {
