@@ -20,6 +20,12 @@ public interface Dataflow extends AutoCloseable {
      */
     UpdateCursor advance(long timestamp);
 
+    /**
+     * As {@link #advance(long)}, from {@code afterTimestamp}. The caller knows that its reads of changes have none between the previous
+     * timestamp and that one. If both arguments are equal, it still makes those reads, and no others.
+     */
+    UpdateCursor advance(long afterTimestamp, long timestamp);
+
     Multiset<SqlError> getErrors();
 
     @Override

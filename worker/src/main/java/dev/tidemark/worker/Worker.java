@@ -147,6 +147,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
         transport.register(LookUpProtocol.LOOK_UP, worker.reads::lookUp);
         transport.register(WorkerProtocol.VALIDATE_STAGE, worker.reads::validateStage);
         transport.register(WorkerProtocol.PREPARE_STAGE, worker.reads::prepareStage);
+        transport.register(WorkerProtocol.FIND_CHANGED_TABLES, worker.reads::findChangedTables);
         transport.register(WorkerProtocol.COUNT_RANGE, worker.reads::countRange);
         transport.register(StorageProtocol.GET_REPORT, _ -> worker.reads.reportStorage());
         transport.register(WorkerProtocol.READ_CHANGES, worker.reads::readChanges);

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,19 +42,23 @@ final class KeyChecker {
         TableDefinition table = catalog.get().getTable(changes.tableId());
         Set<Bytes> newKeys = getNewKeys(table, changes);
         Map<Bytes, RowChange> earlierChanges = overlay.getChanges(table.id());
+        // Every evaluation must report the same duplicate, in whatever order the rows arrive.
+        RowChange duplicate = null;
         for (Iterator<Bytes> keys = newKeys.iterator(); keys.hasNext() && !earlierChanges.isEmpty(); ) {
-            RowChange earlier = earlierChanges.get(keys.next());
-            if (earlier != null && earlier.newRow() != null) {
-                return WriteExpansion.createUniqueViolation(table, earlier.newRow());
-            }
-            if (earlier != null) {
+            if (earlierChanges.get(keys.next()) instanceof RowChange earlier) {
                 keys.remove();
+                if (earlier.newRow() != null
+                        && (duplicate == null || earlier.key().compareTo(duplicate.key()) < 0)) {
+                    duplicate = earlier;
+                }
             }
+        }
+        if (duplicate != null) {
+            return WriteExpansion.createUniqueViolation(table, Objects.requireNonNull(duplicate.newRow()));
         }
         if (newKeys.isEmpty() || defersProbe) {
             return null;
         }
-        // Every evaluation must report the same duplicate, in whatever order the rows arrive.
         List<Update> existingRows = source.probeKeys(table, newKeys);
         return existingRows.isEmpty()
                 ? null

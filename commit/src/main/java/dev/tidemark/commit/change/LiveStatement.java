@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -408,19 +409,27 @@ public final class LiveStatement implements AutoCloseable {
         }
     }
 
-    /** As {@link #advanceTimestamp(long, ChangeListener)}, and the same for what its foreign keys have read. */
+    /** Advances the dataflow and what its foreign keys have read. Neither may have changes to read up to {@code previousTimestamp}. */
     void advanceTimestamp(long previousTimestamp, long timestamp, ChangeListener newListener) {
+        listener = newListener;
+        advanceReads(previousTimestamp, timestamp, this::addOutput);
+    }
+
+    /** Makes the reads of changes that the next catch-up starts with from {@code emptySource}, which must have none. */
+    void repeatTimestamp(long timestamp, DataSource emptySource) {
+        setSource(emptySource);
+        advanceReads(timestamp, timestamp, output -> {
+            throw new IllegalStateException("a statement has the output " + output + " although nothing has changed");
+        });
+    }
+
+    private void advanceReads(long previousTimestamp, long timestamp, Consumer<Update> outputConsumer) {
         if (references != null) {
             references.advanceTimestamp(getSource(), previousTimestamp, timestamp);
         }
-        advanceTimestamp(timestamp, newListener);
-    }
-
-    void advanceTimestamp(long timestamp, ChangeListener newListener) {
-        listener = newListener;
         if (evaluation instanceof Evaluation.Live live) {
             evaluation = new Evaluation.Live(live.dataflow(), true);
-            live.dataflow().advance(timestamp).drain(this::addOutput);
+            live.dataflow().advance(previousTimestamp, timestamp).drain(outputConsumer);
         }
     }
 

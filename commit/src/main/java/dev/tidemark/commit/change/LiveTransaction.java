@@ -11,8 +11,10 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -48,6 +50,9 @@ public final class LiveTransaction implements AutoCloseable {
     /** Present once catch-ups skip the unchanged keys. {@link #overlay} is then empty until {@link #restartPass}. */
     private @Nullable PartialCatchUp partialCatchUp;
 
+    /** Present during a catch-up, and between those of a complete transaction whose statements all succeed. */
+    private @Nullable AffectedStatements affectedStatements;
+
     /**
      * Starts without statements.
      *
@@ -66,13 +71,14 @@ public final class LiveTransaction implements AutoCloseable {
         streamedQueries = new StreamedQueries(host.getDataflowLimits().memory());
         overlay = new Overlay(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
-        references = new ReferenceSchedule(statements, host.getDataflowLimits().memory());
+        references = new ReferenceSchedule(statements, host.getDataflowLimits());
     }
 
     public void add(LiveStatement statement) {
         if (partialCatchUp != null) {
             restartPass();
         }
+        discardCatchUpState();
         if (statement.readsOverlay()) {
             probeKeysBefore(statements.size());
         }
@@ -106,6 +112,7 @@ public final class LiveTransaction implements AutoCloseable {
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
     public void markComplete() {
         complete = true;
+        references.enableRetention();
         if (!streamedQueries.hasQueryAfter(statements.size() - 1) && !references.readsOwnChanges()) {
             router.markComplete();
         }
@@ -152,6 +159,7 @@ public final class LiveTransaction implements AutoCloseable {
             statement.setSource(createSource(router.addSpilledRows(source, succeededCount), overlay));
             hydrateIfNecessary(statement);
             finishStatement(statement);
+            checkTransactionEnd(() -> createSource(source, overlay));
         }
     }
 
@@ -180,6 +188,7 @@ public final class LiveTransaction implements AutoCloseable {
             return null;
         }
         finishStatement(query);
+        checkTransactionEnd(() -> createSource(source, overlay));
         if (error != null) {
             return null;
         }
@@ -241,6 +250,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. All must have been hydrated. It does not wait. */
     public void undoStatements(int startIndex) {
+        discardCatchUpState();
         List<LiveStatement> undone = statements.subList(startIndex, statements.size());
         router.retractStatements(undone);
         // A new pass probes keys, so it is left to the next evaluation.
@@ -265,6 +275,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Moves to {@code newTimestamp}, and returns the number of updates that the working set took. */
     public long advanceTimestamp(long newTimestamp) {
+        int failedIndex = succeededCount;
         if (complete
                 && router.isStaged()
                 && succeededCount == statements.size()
@@ -278,11 +289,7 @@ public final class LiveTransaction implements AutoCloseable {
         long previousTimestamp = timestamp;
         timestamp = newTimestamp;
         if (!isSmall()) {
-            PartialCatchUp partial = partialCatchUp;
-            Runnable pass = partial == null
-                    ? () -> advanceDataflows(previousTimestamp)
-                    : () -> advancePartially(partial, previousTimestamp);
-            source.runWithChanges(statements, previousTimestamp, pass);
+            advanceStatements(previousTimestamp, failedIndex);
         } else if (updateCount > 0) {
             source.startReevaluation();
             resetReaders();
@@ -368,6 +375,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Removes all but the first {@code statementCount} statements. */
     public void truncateStatements(int statementCount) {
+        discardCatchUpState();
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
         router.removeStatements(removed);
         boolean hadChanges =
@@ -444,6 +452,13 @@ public final class LiveTransaction implements AutoCloseable {
         return source.collectReads();
     }
 
+    /** Returns the ids of the tables that the statements have read. */
+    public Set<Integer> collectReadTableIds() {
+        Set<Integer> tableIds = new HashSet<>();
+        source.collectTableIds(tableIds);
+        return tableIds;
+    }
+
     /** Returns the reads of the streamed queries. */
     public List<ReadSpec> listStreamedReads() {
         return streamedQueries.isEmpty()
@@ -455,6 +470,7 @@ public final class LiveTransaction implements AutoCloseable {
     public void close() {
         statements.forEach(LiveStatement::close);
         streamedQueries.close();
+        discardCatchUpState();
         router.closeSpilledWrites();
     }
 
@@ -481,12 +497,15 @@ public final class LiveTransaction implements AutoCloseable {
         statement.deriveCascades(timestamp, host);
         error = statement.resolveChanges(catalog);
         checkStatement(statement, statement.getChanges(), overlay);
-        if (error != null) {
-            return;
+        if (error == null) {
+            applyStatement(statement);
         }
-        applyStatement(statement);
-        if (references.needsFinalCheck(succeededCount - 1)) {
-            error = references.checkTransaction(succeededCount - 1, createSource(source, overlay), timestamp);
+    }
+
+    /** Makes the last statement that has succeeded fail if it ends a transaction with a deferred violation. {@code tables} include its changes. */
+    private void checkTransactionEnd(Supplier<DataSource> tables) {
+        if (error == null && references.needsFinalCheck(succeededCount - 1)) {
+            error = references.checkTransaction(succeededCount - 1, tables.get(), timestamp);
             succeededCount -= error == null ? 0 : 1;
         }
     }
@@ -535,6 +554,20 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void restartPass() {
+        discardCatchUpState();
+        rewindStatements();
+    }
+
+    /** Discards what only successive catch-ups of the same evaluations can share. */
+    private void discardCatchUpState() {
+        references.discardRetainedChecks();
+        if (affectedStatements != null) {
+            affectedStatements.close();
+            affectedStatements = null;
+        }
+    }
+
+    private void rewindStatements() {
         partialCatchUp = null;
         overlay.releaseMemory();
         overlay = new Overlay(host.getDataflowLimits().memory());
@@ -543,13 +576,34 @@ public final class LiveTransaction implements AutoCloseable {
         error = null;
     }
 
+    /** {@code failedIndex} is that of the first statement that had not succeeded at {@code previousTimestamp}, or the number of statements. */
+    private void advanceStatements(long previousTimestamp, int failedIndex) {
+
+        AffectedStatements affected =
+                affectedStatements == null ? new AffectedStatements(statements, router, host) : affectedStatements;
+        affectedStatements = affected;
+        PartialCatchUp partial = partialCatchUp;
+        references.startCatchUp(previousTimestamp);
+        DataSource changes = affected.startCatchUp(previousTimestamp, timestamp);
+        // A statement that has failed is checked again, even without changes.
+        affected.markAdvanced(failedIndex);
+        source.runWithChanges(
+                changes,
+                partial == null
+                        ? () -> advanceDataflows(affected, previousTimestamp)
+                        : () -> advancePartially(partial, affected, previousTimestamp));
+        if (!complete || Math.min(failedIndex, succeededCount) < statements.size()) {
+            discardCatchUpState();
+        }
+    }
+
     /**
      * Feeds every hydrated dataflow the new updates, and the changes in the change sets of the statements before it. The
      * dataflows after a statement that fails now are left behind, so the caller must treat that failure as final.
      */
-    private void advanceDataflows(long previousTimestamp) {
+    private void advanceDataflows(AffectedStatements affected, long previousTimestamp) {
         Overlay previousOverlay = new Overlay(host.getDataflowLimits().memory());
-        restartPass();
+        rewindStatements();
         while (error == null
                 && succeededCount < statements.size()
                 && statements.get(succeededCount).isHydrated()) {
@@ -558,34 +612,47 @@ public final class LiveTransaction implements AutoCloseable {
             List<TableChanges> previousChanges = statement.getVisibleChanges();
             int index = succeededCount;
             statement.setSource(createSource(router.addSpilledRows(source, succeededCount), previousOverlay));
-            statement.advanceTimestamp(previousTimestamp, timestamp, router);
+            if (affected.isAffected(index)) {
+                affected.markAdvanced(index);
+                statement.advanceTimestamp(previousTimestamp, timestamp, affected);
+            }
             finishStatement(statement);
             previousOverlay.applyStatement(index, statement, previousChanges);
+            checkTransactionEnd(() -> createSource(source, previousOverlay));
         }
         previousOverlay.releaseMemory();
     }
 
     private void startPartialCatchUp() {
-        restartPass();
+        rewindStatements();
         partialCatchUp = new PartialCatchUp(statements, timestamp, host, this::getCatalog, this::defersProbe);
         source.stopCarryingLargeReads(host.getLimits().maxRowCount());
         keys.prefetchKeysOfFailedWrites(statements);
     }
 
-    /** As {@link #advanceDataflows}, but it resolves and checks only the keys that have changed. */
-    private void advancePartially(PartialCatchUp partial, long previousTimestamp) {
+    /** As {@link #advanceDataflows}, but it resolves and checks only the keys that have changed, and the statements that have some. */
+    private void advancePartially(PartialCatchUp partial, AffectedStatements affected, long previousTimestamp) {
         succeededCount = 0;
+        error = null;
         try (PartialPass pass = partial.startPass(previousTimestamp, timestamp)) {
             partial.markCommittedKeys(pass, previousTimestamp, timestamp);
-            for (LiveStatement statement : statements) {
-                PartialCatchUp.Resolution resolution = partial.advanceStatement(
-                        pass, succeededCount, router.addSpilledRows(source, succeededCount), timestamp, router);
-                error = resolution.error();
-                checkStatement(statement, resolution.changes(), pass.getOverlay());
-                if (error != null) {
-                    return;
+            while (error == null && succeededCount < statements.size()) {
+                int index = succeededCount;
+                LiveStatement statement = statements.get(index);
+                if (affected.isAffected(index)
+                        || pass.hasChangedKeys()
+                        || statement.hasReceivedError()
+                        || references.checksEarlierStatements(index)) {
+                    affected.markAdvanced(index);
+                    PartialCatchUp.Resolution resolution = partial.advanceStatement(
+                            pass, index, router.addSpilledRows(source, index), timestamp, affected);
+                    error = resolution.error();
+                    checkStatement(statement, resolution.changes(), pass.getOverlay());
                 }
-                pass.applyUpTo(++succeededCount);
+                if (error == null) {
+                    pass.applyUpTo(++succeededCount);
+                    checkTransactionEnd(() -> pass.createSource(source));
+                }
             }
         }
     }

@@ -72,12 +72,12 @@ final class PartialCatchUp {
 
     /** Catches up the statement at {@code index}, which is the next one of {@code pass}. */
     Resolution advanceStatement(
-            PartialPass pass, int index, DataSource committed, long timestamp, ChangeRouter router) {
+            PartialPass pass, int index, DataSource committed, long timestamp, LiveStatement.ChangeListener listener) {
         host.getCancellation().throwIfCancelled();
         LiveStatement statement = statements.get(index);
         int knownCount = statement.getUpdates().size();
         statement.setSource(pass.createSource(committed));
-        statement.advanceTimestamp(pass.getPreviousTimestamp(), timestamp, router);
+        statement.advanceTimestamp(pass.getPreviousTimestamp(), timestamp, listener);
         statement.deriveCascades(timestamp, host);
         visitUpdates(index, knownCount, pass::addCorrection);
         if (statement.hasReceivedError()) {

@@ -96,11 +96,19 @@ final class PartialPass implements AutoCloseable {
         loadedEntries.put(nextIndex, entry);
     }
 
+    /** Returns whether the next statement writes a key that must be checked again. */
+    boolean hasChangedKeys() {
+        return loadedEntries.containsKey(nextIndex)
+                && loadedEntries.get(nextIndex).stream().anyMatch(this::hasChangedKey);
+    }
+
     /** Returns the changes of the next statement whose keys must be checked again. Throws as {@link ChangeResolver} does. */
     List<TableChanges> resolveChangedKeys() {
-        return resolveEntries(
-                loadedEntries.get(nextIndex),
-                entry -> changedKeys.contains(new TableKey(entry.update.tableId(), entry.update.key())));
+        return resolveEntries(loadedEntries.get(nextIndex), this::hasChangedKey);
+    }
+
+    private boolean hasChangedKey(UpdateLog.Entry entry) {
+        return changedKeys.contains(new TableKey(entry.update.tableId(), entry.update.key()));
     }
 
     /** Moves past the first {@code statementCount} statements, which must have succeeded at both timestamps. */

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,14 +105,17 @@ public final class ReadSet {
 
     /** Replaces the reads by one of each of their whole tables. */
     synchronized void widenToTables() {
-        List<Integer> tableIds = Stream.concat(otherSpecs.stream(), keySets.keySet().stream())
-                .map(ReadSpec::tableId)
-                .distinct()
-                .toList();
+        Set<Integer> tableIds = new LinkedHashSet<>();
+        collectTableIds(tableIds);
         otherSpecs.clear();
         keySets.clear();
         sizeBytes = 0;
         tableIds.forEach(tableId -> add(ReadSpec.of(tableId, KeyCondition.ALL)));
+    }
+
+    synchronized void collectTableIds(Set<Integer> tableIds) {
+        otherSpecs.forEach(spec -> tableIds.add(spec.tableId()));
+        keySets.keySet().forEach(spec -> tableIds.add(spec.tableId()));
     }
 
     /** Adds the row of {@code table} with {@code primaryKey}, whether it is present or absent. */

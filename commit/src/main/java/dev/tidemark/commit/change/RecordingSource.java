@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * in a {@link ReadSet}. Not thread-safe.
  */
 final class RecordingSource implements DataSource {
-    private static final int MAX_PREFETCHED_CHANGE_COUNT = 65_536;
-    private static final int MAX_PREFETCHED_CHANGE_BYTES = 8 << 20;
-
     /** Every page of a read repeats its keys, so the cost of one read is quadratic in them. */
     private static final int MAX_PROBE_KEY_COUNT = 16_384;
 
@@ -52,6 +49,7 @@ final class RecordingSource implements DataSource {
     private final SizeBudget budget;
     private final SizeBudget queryBudget;
     private final int maxAggregateKeyCount;
+    private final int maxSeparateReadCount;
     private final MemoryContext memory;
     private ReadSet uncarriedReads;
     private long currentTimestamp;
@@ -60,8 +58,8 @@ final class RecordingSource implements DataSource {
     private long queryPlanHeapBytes;
     private boolean inQuery;
     private boolean isReevaluating;
-    /** The updates of some reads in the catch-up that is running, by key. */
-    private final WorkingSet prefetchedChanges = new WorkingSet();
+    /** Serves the reads of changes. */
+    private DataSource changeSource;
 
     RecordingSource(
             TransactionHost host,
@@ -70,6 +68,8 @@ final class RecordingSource implements DataSource {
             long timestamp,
             boolean mustStaySmall) {
         remote = host.getSource();
+        changeSource = remote;
+        maxSeparateReadCount = host.getLimits().getMaxSeparateReadCount();
         memory = host.getDataflowLimits().memory();
         uncarriedReads = new ReadSet(memory);
         this.catalog = catalog;
@@ -89,6 +89,12 @@ final class RecordingSource implements DataSource {
                 .filter(spec -> !WorkingSet.isHint(spec))
                 .forEach(reads::add);
         return reads;
+    }
+
+    /** Adds the ids of the tables that it has read to {@code tableIds}. */
+    void collectTableIds(Set<Integer> tableIds) {
+        workingSet.collectTableIds(tableIds);
+        uncarriedReads.collectTableIds(tableIds);
     }
 
     ReadSet getUncarriedReads() {
@@ -176,6 +182,7 @@ final class RecordingSource implements DataSource {
         if (!repeatsReads) {
             // No request carries them any more, and a join makes one for each batch of its rows.
             workingSet.removeLargeAggregates(maxAggregateKeyCount, this::recordUncarried);
+            workingSet.removeSeparateReads(maxSeparateReadCount, this::recordUncarried);
         }
         long updateCount = workingSet.advanceTimestamp(
                 remote, currentTimestamp, timestamp, memory, budget, repeatsReads ? _ -> {} : this::recordUncarried);
@@ -211,34 +218,13 @@ final class RecordingSource implements DataSource {
         }
     }
 
-    /**
-     * Runs {@code catchUp}, in which dataflows advance from {@code afterTimestamp} to the current timestamp. The changes of
-     * the initial reads of {@code statements} take one read for each table and index, where the statements would make one each, one after another.
-     */
-    void runWithChanges(List<LiveStatement> statements, long afterTimestamp, Runnable catchUp) {
-        List<ReadSpec> specs = statements.size() == 1
-                ? List.of()
-                : statements.stream()
-                        .flatMap(statement -> statement.getInitialReads().stream())
-                        .filter(spec -> spec.reduction() == null)
-                        .toList();
+    /** Runs {@code catchUp}, in which dataflows read the committed changes from {@code changes}. */
+    void runWithChanges(DataSource changes, Runnable catchUp) {
+        changeSource = changes;
         try {
-            for (ReadSpec spec : mergeKeys(specs)) {
-                SizeBudget changeBudget = new SizeBudget(MAX_PREFETCHED_CHANGE_COUNT, MAX_PREFETCHED_CHANGE_BYTES);
-                List<Update> changes = new ArrayList<>();
-                try {
-                    remote.readChanges(spec, afterTimestamp, currentTimestamp).drain(update -> {
-                        changeBudget.addOrThrow(update.row());
-                        changes.add(update);
-                    });
-                    prefetchedChanges.add(spec, changes);
-                } catch (TooLargeException _) {
-                    // Each statement streams its own changes instead.
-                }
-            }
             catchUp.run();
         } finally {
-            prefetchedChanges.clear();
+            changeSource = remote;
         }
     }
 
@@ -299,10 +285,7 @@ final class RecordingSource implements DataSource {
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        List<Update> changes = new ArrayList<>();
-        return prefetchedChanges.lookUp(spec, changes) == null
-                ? UpdateCursor.of(changes)
-                : remote.readChanges(spec, afterTimestamp, timestamp);
+        return changeSource.readChanges(spec, afterTimestamp, timestamp);
     }
 
     @Override

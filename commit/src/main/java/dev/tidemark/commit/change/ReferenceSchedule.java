@@ -4,12 +4,14 @@ import dev.tidemark.commit.reference.DeferredChecks;
 import dev.tidemark.commit.reference.ReferenceEnforcer;
 import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.SqlError;
-import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.plan.ConstraintTiming;
 import dev.tidemark.sql.plan.StatementPlan;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -18,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when the foreign keys of the statements of a {@link LiveTransaction} are checked, and checks them. Not thread-safe. */
 final class ReferenceSchedule {
+    /** No further check is retained once they take the memory of a statement divided by this. Each SET CONSTRAINTS has its own. */
+    private static final int RETAINED_MEMORY_DIVISOR = 8;
+
     private final List<LiveStatement> statements;
-    private final MemoryContext memory;
+    private final DataflowLimits limits;
 
     /** The index after the last statement of each transaction. It is empty while statements can still be added. */
     private final NavigableSet<Integer> endIndexes = new TreeSet<>();
@@ -27,11 +32,39 @@ final class ReferenceSchedule {
     /** Includes the index of every SET CONSTRAINTS. */
     private final NavigableSet<Integer> timingIndexes = new TreeSet<>();
 
-    private boolean hasDeferrableKeys;
+    /** The checks that the next catch-up advances, instead of reading all of their keys again. */
+    private final Map<StatementRange, DeferredChecks> retainedChecks = new HashMap<>(0);
 
-    ReferenceSchedule(List<LiveStatement> statements, MemoryContext memory) {
+    private boolean hasDeferrableKeys;
+    private boolean retainsChecks;
+
+    /** That from which the last catch-up has started. */
+    private long previousTimestamp;
+
+    private record StatementRange(int startIndex, int endIndex) {}
+
+    ReferenceSchedule(List<LiveStatement> statements, DataflowLimits limits) {
         this.statements = statements;
-        this.memory = memory;
+        this.limits = limits;
+    }
+
+    /** Retains the further checks of deferred keys. Until {@link #discardRetainedChecks}, only each catch-up may repeat them, and must. */
+    void enableRetention() {
+        retainsChecks = true;
+    }
+
+    void startCatchUp(long afterTimestamp) {
+        previousTimestamp = afterTimestamp;
+    }
+
+    void discardRetainedChecks() {
+        retainedChecks.values().forEach(DeferredChecks::close);
+        retainedChecks.clear();
+    }
+
+    /** Returns whether the result of the statement at {@code index} may depend on the deferred keys of others. */
+    boolean checksEarlierStatements(int index) {
+        return timingIndexes.contains(index);
     }
 
     /** Notes the statement that was just added. */
@@ -55,10 +88,9 @@ final class ReferenceSchedule {
 
     /** Returns false if a check needs the changes of keys that a catch-up has not changed. */
     boolean mayCatchUpPartially() {
-        return !readsOwnChanges()
-                && statements.stream()
-                        .noneMatch(statement -> statement.getReferenceRules() instanceof ReferenceRules rules
-                                && !rules.getInsertedCascadeTables().isEmpty());
+        return statements.stream()
+                .noneMatch(statement -> statement.getReferenceRules() instanceof ReferenceRules rules
+                        && !rules.getInsertedCascadeTables().isEmpty());
     }
 
     void setTransactionEnds(List<Integer> indexes) {
@@ -119,9 +151,35 @@ final class ReferenceSchedule {
 
     private @Nullable SqlError checkDeferredKeys(
             int startIndex, int readerIndex, Predicate<ForeignKey> isDue, DataSource source, long timestamp) {
-        DeferredChecks pending = new DeferredChecks();
-        for (LiveStatement statement : statements.subList(startIndex, readerIndex)) {
-            if (!isVisible(statement, readerIndex)) {
+        StatementRange range = new StatementRange(startIndex, readerIndex);
+        DeferredChecks pending = retainedChecks.remove(range);
+        boolean isRetained = pending != null || mayRetainCheck();
+        pending = pending == null ? new DeferredChecks(limits.memory()) : pending;
+        try {
+            pending.advanceTimestamp(source, previousTimestamp, timestamp);
+            collectChecks(range, isDue, pending);
+            return pending.findViolation(source, timestamp);
+        } finally {
+            if (isRetained) {
+                retainedChecks.put(range, pending);
+            } else {
+                pending.close();
+            }
+        }
+    }
+
+    private boolean mayRetainCheck() {
+        return retainsChecks
+                && limits.memory().hasCapacityFor(0)
+                && retainedChecks.values().stream()
+                                .mapToLong(DeferredChecks::getUsedBytes)
+                                .sum()
+                        <= limits.maxStatementBytes() / RETAINED_MEMORY_DIVISOR;
+    }
+
+    private void collectChecks(StatementRange range, Predicate<ForeignKey> isDue, DeferredChecks pending) {
+        for (LiveStatement statement : statements.subList(range.startIndex(), range.endIndex())) {
+            if (!isVisible(statement, range.endIndex())) {
                 continue;
             }
             if (statement.findReferences() instanceof ReferenceEnforcer references) {
@@ -130,7 +188,6 @@ final class ReferenceSchedule {
                 pending.removeChecks(key -> timing.appliesTo(key.name()));
             }
         }
-        return pending.findViolation(source, timestamp, memory);
     }
 
     private boolean isDeferred(ForeignKey key, int index) {

@@ -37,6 +37,16 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
         return 2 * maxRowCount;
     }
 
+    /** Returns how many reads of one table a catch-up makes separately, before it replaces them by a wider one. */
+    int getMaxSeparateReadCount() {
+        return maxRowCount / 512;
+    }
+
+    /** Returns how many tables a catch-up reads without first asking which of them have changed. */
+    public int getMaxUnfilteredTableCount() {
+        return Math.max(1, maxRowCount / 1024);
+    }
+
     /** Returns how many keys a read without rows lists in a commit request. One with more has their hashes. */
     public int getMaxListedKeyCount() {
         return maxRowCount / 8;

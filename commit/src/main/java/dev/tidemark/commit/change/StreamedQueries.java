@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
@@ -174,12 +175,30 @@ final class StreamedQueries {
                 && !collectReads().hasChanges(host.getSource(), validatedTimestamp, timestamp)) {
             return true;
         }
+        try (ChangeSubscriptions subscriptions = new ChangeSubscriptions(host)) {
+            for (int index = 0; queries.size() > 1 && index < queries.size(); index++) {
+                for (ReadSpec spec : queries.get(index).listUnchangedReads()) {
+                    subscriptions.subscribe(index, spec);
+                }
+            }
+            DataSource committed = subscriptions.fetchChanges(host.getSource(), validatedTimestamp, timestamp);
+            return advanceQueries(statements, previousChanges, partial, committed, timestamp, catalog, host);
+        }
+    }
+
+    private boolean advanceQueries(
+            List<LiveStatement> statements,
+            List<List<TableChanges>> previousChanges,
+            @Nullable PartialCatchUp partial,
+            DataSource tables,
+            long timestamp,
+            Catalog catalog,
+            TransactionHost host) {
         if (partial != null) {
             try (PartialPass pass = partial.startPass(validatedTimestamp, timestamp)) {
                 return queries.stream().allMatch(query -> {
                     pass.applyUpTo(query.getStatementIndex());
-                    DataSource source =
-                            pass.createSource(new ValidatedSource(host.getSource(), catalog, query.getReads()));
+                    DataSource source = pass.createSource(new ValidatedSource(tables, catalog, query.getReads()));
                     return query.isAbandoned()
                             || query.advanceTimestamp(source, catalog, validatedTimestamp, timestamp, host);
                 });
@@ -194,7 +213,7 @@ final class StreamedQueries {
                 previous.applyStatement(index, statement, previousChanges.get(index));
                 current.applyStatement(index, statement, statement.getVisibleChanges());
             }
-            DataSource committed = new ValidatedSource(host.getSource(), catalog, query.getReads());
+            DataSource committed = new ValidatedSource(tables, catalog, query.getReads());
             DataSource source = new OverlaySource(committed, catalog, timestamp, current, previous);
             if (!query.isAbandoned() && !query.advanceTimestamp(source, catalog, validatedTimestamp, timestamp, host)) {
                 return false;

@@ -3,6 +3,7 @@ package dev.tidemark.commit.change;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.DataSource;
+import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
@@ -96,6 +97,11 @@ public final class StreamedQuery {
         return reads;
     }
 
+    /** Returns the reads whose changes the next catch-up starts with, unless a dataflow decides that. */
+    List<ReadSpec> listUnchangedReads() {
+        return abandoned || statement != null ? List.of() : reads.toSpecs();
+    }
+
     /** Returns by how much the size of the reads has changed since the last call. */
     long takeReadGrowthBytes() {
         long previousBytes = countedReadBytes;
@@ -126,7 +132,7 @@ public final class StreamedQuery {
             statement.resume(previousTimestamp, host);
         }
         statement.setSource(source);
-        statement.advanceTimestamp(timestamp, LiveStatement.ChangeListener.NONE);
+        statement.advanceTimestamp(previousTimestamp, timestamp, LiveStatement.ChangeListener.NONE);
         if (!needsDigest() && !hasReturnedRows && received != null && received.error() instanceof SqlError error) {
             hasRetractedError = statement.countError(error) < 0;
             if (!hasRetractedError) {

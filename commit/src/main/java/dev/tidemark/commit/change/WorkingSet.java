@@ -189,9 +189,7 @@ public final class WorkingSet {
      * stay, because they include the key probes, which an evaluation may defer.
      */
     void removeUnusedReads(SizeBudget budget) {
-        removeGroups(
-                group -> !group.isUsed && (group.shape.filter() != null || findPlainEquality(group.shape) == null),
-                budget);
+        removeGroups(group -> !group.isUsed && !group.isUnfilteredEquality(), budget);
     }
 
     private void removeGroups(Predicate<Group> isRemoved, SizeBudget budget) {
@@ -216,6 +214,18 @@ public final class WorkingSet {
                         && group.shape.condition() instanceof KeyCondition.Equal equal
                         && equal.keys().size() > maxKeyCount,
                 removedReads);
+    }
+
+    /** The same for all but the unfiltered equality reads, if those others are more than {@code maxCount}. Each takes its own read of changes. */
+    void removeSeparateReads(int maxCount, Consumer<ReadSpec> removedReads) {
+        Predicate<Group> isSeparate = group -> !isHint(group.shape) && !group.isUnfilteredEquality();
+        if (groups.values().stream().filter(isSeparate).count() > maxCount) {
+            removeGroups(isSeparate, removedReads);
+        }
+    }
+
+    void collectTableIds(Set<Integer> tableIds) {
+        groups.keySet().forEach(spec -> tableIds.add(spec.tableId()));
     }
 
     private void removeGroups(Predicate<Group> isRemoved, Consumer<ReadSpec> removedReads) {
@@ -277,6 +287,10 @@ public final class WorkingSet {
 
         Group(ReadSpec shape) {
             this.shape = shape;
+        }
+
+        boolean isUnfilteredEquality() {
+            return shape.filter() == null && findPlainEquality(shape) != null;
         }
 
         ReadSpec createSpec() {

@@ -46,6 +46,13 @@ public final class WorkerProtocol {
     public static final Endpoint<CountRange, ReadResponse> COUNT_RANGE =
             Endpoint.of("worker.count-range", Lane.BULK, CountRange.class, ReadResponse.class);
 
+    /**
+     * Answers with {@link Rows} that hold the id of each table that may have changed, as a {@code bigint}. It is called only from {@link
+     * ClusterVersion#V0_6} on.
+     */
+    public static final Endpoint<FindChangedTables, ReadResponse> FIND_CHANGED_TABLES =
+            Endpoint.of("worker.find-changed-tables", Lane.INTERACTIVE, FindChangedTables.class, ReadResponse.class);
+
     /** Answers with one {@link ChangePage}. */
     public static final Endpoint<ReadChanges, ReadResponse> READ_CHANGES =
             Endpoint.of("worker.read-changes", Lane.BULK, ReadChanges.class, ReadResponse.class);
@@ -134,6 +141,10 @@ public final class WorkerProtocol {
      */
     public record PrepareStage(
             long stageId, long chunkTimestamp, @Nullable Integer partition, boolean includesPartialBatches) {}
+
+    /** Asks which of {@code tableIds} have a change in {@code (afterTimestamp, timestamp]} in one of {@code partitions}. */
+    public record FindChangedTables(
+            List<Integer> tableIds, List<Integer> partitions, long afterTimestamp, long timestamp) {}
 
     /** Counts the rows of one partition that a deletion of {@code range} would select at {@code timestamp}. */
     public record CountRange(int tableId, RowRange range, long timestamp, PartitionCursor cursor) {}

@@ -44,6 +44,11 @@ final class LinkCheck {
     private final Counts parents;
     private final Counts children;
 
+    /** The deferred checks that include the keys of this one, and the inverse. */
+    private final List<LinkCheck> followers = new ArrayList<>(0);
+
+    private final List<LinkCheck> followedChecks = new ArrayList<>(0);
+
     private static final class Entry {
         final Key key;
         long addedChildCount;
@@ -55,10 +60,10 @@ final class LinkCheck {
         /** The parents that have lost the key under RESTRICT. */
         long restrictedCount;
 
-        /** Whether a deferred check has to examine the key, although the differences are zero. */
-        boolean lostParent;
+        /** The numbers of statements for which a deferred check has to examine the key, although its own differences are zero. */
+        int lostParentCount;
 
-        boolean gainedChild;
+        int gainedChildCount;
         boolean isUnchecked;
 
         Entry(Key key) {
@@ -66,7 +71,10 @@ final class LinkCheck {
         }
 
         boolean mayLackParent() {
-            return parentDifference < 0 || lostParent || gainedChild || (addedChildCount > 0 && parentDifference == 0);
+            return parentDifference < 0
+                    || lostParentCount > 0
+                    || gainedChildCount > 0
+                    || (addedChildCount > 0 && parentDifference == 0);
         }
     }
 
@@ -97,14 +105,14 @@ final class LinkCheck {
                 check.get().markEntry(oldKey).removedChildCount += diff;
             }
             if (newKey != null && !newKey.equals(oldKey)) {
-                check.get().markEntry(newKey).addedChildCount += diff;
+                check.get().addDifferences(newKey, diff, 0);
             }
         }
         if (tableId == link.getForeignKey().parentTableId()) {
             Key oldKey = link.findParentKey(oldRow);
             Key newKey = link.findParentKey(newRow);
             if (oldKey != null && !oldKey.equals(newKey)) {
-                check.get().markEntry(oldKey).parentDifference -= diff;
+                check.get().addDifferences(oldKey, 0, -diff);
             }
             if (oldKey != null
                     && link.getAction(newRow) == ForeignKey.ReferentialAction.RESTRICT
@@ -112,19 +120,44 @@ final class LinkCheck {
                 check.get().markEntry(oldKey).restrictedCount += diff;
             }
             if (newKey != null && !newKey.equals(oldKey)) {
-                check.get().markEntry(newKey).parentDifference += diff;
+                check.get().addDifferences(newKey, 0, diff);
             }
         }
     }
 
-    /** Adds the keys that the changes of {@code earlier} may have violated. This check must read a state that includes those changes. */
-    void addDeferredKeys(LinkCheck earlier) {
-        for (Entry entry : earlier.entries.values()) {
-            if (entry.mayLackParent()) {
-                Entry own = markEntry(entry.key);
-                own.lostParent |= entry.parentDifference < 0;
-                own.gainedChild |= entry.parentDifference >= 0;
-            }
+    private void addDifferences(Key key, long addedChildCount, long parentDifference) {
+        Entry entry = markEntry(key);
+        reportToFollowers(entry, -1);
+        entry.addedChildCount += addedChildCount;
+        entry.parentDifference += parentDifference;
+        reportToFollowers(entry, 1);
+    }
+
+    private void reportToFollowers(Entry entry, int diff) {
+        for (int index = 0; index < followers.size(); index++) {
+            followers.get(index).addDeferredKey(entry, diff);
+        }
+    }
+
+    /** Includes the keys that the changes of {@code earlier} may have violated, now and later. This check must read a state with those changes. */
+    void followDeferredKeys(LinkCheck earlier) {
+        if (!earlier.followers.contains(this)) {
+            earlier.followers.add(this);
+            followedChecks.add(earlier);
+            earlier.entries.values().forEach(entry -> addDeferredKey(entry, 1));
+        }
+    }
+
+    void stopFollowing() {
+        followedChecks.forEach(earlier -> earlier.followers.remove(this));
+        followedChecks.clear();
+    }
+
+    private void addDeferredKey(Entry earlier, int diff) {
+        if (earlier.parentDifference < 0) {
+            markEntry(earlier.key).lostParentCount += diff;
+        } else if (earlier.mayLackParent()) {
+            markEntry(earlier.key).gainedChildCount += diff;
         }
     }
 
@@ -194,7 +227,7 @@ final class LinkCheck {
                 return link.createRemainingChildError(entry.key, true);
             }
             if (!isDeferred) {
-                return entry.parentDifference < 0 || (entry.lostParent && !entry.gainedChild)
+                return entry.parentDifference < 0 || (entry.lostParentCount > 0 && entry.gainedChildCount == 0)
                         ? link.createRemainingChildError(entry.key, false)
                         : link.createMissingParentError(entry.key);
             }

@@ -46,19 +46,24 @@ public final class RunningDataflow implements Dataflow {
 
     @Override
     public UpdateCursor advance(long timestamp) {
+        return timestamp == frontier && execution.isLive() ? Cursors.EMPTY : advance(frontier, timestamp);
+    }
+
+    @Override
+    public UpdateCursor advance(long afterTimestamp, long timestamp) {
         Preconditions.checkState(execution.isLive() && frontier != NOT_STARTED, "dataflow is not live");
         Preconditions.checkArgument(
-                timestamp >= frontier, "timestamp %s is before the frontier %s", timestamp, frontier);
-        long previous = frontier;
+                frontier <= afterTimestamp && afterTimestamp <= timestamp,
+                "cannot advance from %s to %s at the frontier %s",
+                afterTimestamp,
+                timestamp,
+                frontier);
         frontier = timestamp;
-        if (timestamp == previous) {
-            return Cursors.EMPTY;
-        }
         // Only a net retraction is certain to refer to an error that was added before, in detail or in summary.
         Multiset<SqlError> errorChanges = new Multiset<>();
         // All changes of one error must be counted in the same form, so this set never shrinks.
         Set<SqlError> detailedErrors = new HashSet<>();
-        UpdateCursor changes = separateErrors(root.advance(previous, timestamp), (error, diff) -> {
+        UpdateCursor changes = separateErrors(root.advance(afterTimestamp, timestamp), (error, diff) -> {
             if (detailedErrors.size() < MAX_DETAILED_ERROR_COUNT || errors.getCount(error) != 0) {
                 detailedErrors.add(error);
             }

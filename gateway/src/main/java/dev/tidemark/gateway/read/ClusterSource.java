@@ -82,6 +82,7 @@ public final class ClusterSource implements PartitionedSource {
     private final AtomicLong changeCount;
     private final AtomicReference<@Nullable SpeculativeRead> speculativeRead = new AtomicReference<>();
     private volatile boolean servesQueries;
+    private volatile UnchangedTables unchangedTables = UnchangedTables.NONE;
 
     ClusterSource(
             Transport transport,
@@ -205,9 +206,26 @@ public final class ClusterSource implements PartitionedSource {
         return lookUps.tryStartCall(context, target, timestamp, computeMaxLagMicros(table, primaryKeys, timestamp));
     }
 
+    /** Finds out in one round which of {@code tableIds} have no change in {@code (afterTimestamp, timestamp]}, for {@link #isKnownUnchanged}. */
+    public void prefetchUnchangedTables(Set<Integer> tableIds, long afterTimestamp, long timestamp) {
+        Catalog current = catalog.get();
+        if (current.hasReached(ClusterVersion.V0_6)) {
+            List<Integer> candidateIds = tableIds.stream()
+                    .filter(id -> current.tables().get(id) instanceof TableDefinition table
+                            && (table.kind() == TableKind.BASE || table.kind() == TableKind.UNIQUE_KEYS))
+                    .toList();
+            unchangedTables = UnchangedTables.fetchTables(transport, context, candidateIds, afterTimestamp, timestamp);
+        }
+    }
+
+    /** Returns true only if the table {@code tableId} has no change in {@code (afterTimestamp, timestamp]}. It makes no request. */
+    public boolean isKnownUnchanged(int tableId, long afterTimestamp, long timestamp) {
+        return afterTimestamp == timestamp || unchangedTables.coversRange(tableId, afterTimestamp, timestamp);
+    }
+
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
-        if (afterTimestamp == timestamp) {
+        if (isKnownUnchanged(spec.tableId(), afterTimestamp, timestamp)) {
             return UpdateCursor.of(List.of());
         }
         return new KeyChangeReader(
@@ -395,22 +413,20 @@ public final class ClusterSource implements PartitionedSource {
                         WorkerProtocol.READ_TIMEOUT_MILLIS));
     }
 
-    /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns any row of the answers, or null. */
-    public <Q> @Nullable Update checkStage(
+    /** Sends one replica of each of {@code partitions} the request that {@code requests} creates, and returns the rows of the answers. */
+    public <Q> UpdateCursor startStageCheck(
             Endpoint<Q, WorkerProtocol.ReadResponse> endpoint, Set<Integer> partitions, IntFunction<Q> requests) {
-        try (WorkerCall call = new WorkerCall(
-                context,
-                partitions,
-                true,
-                (worker, cursors, _) -> transport.call(
-                        worker, endpoint, requests.apply(cursors.getFirst().partition()), VALIDATION_TIMEOUT_MILLIS))) {
-            for (WorkerProtocol.Rows rows = call.next(); rows != null; rows = call.next()) {
-                if (!rows.updates().isEmpty()) {
-                    return rows.updates().getFirst();
-                }
-            }
-        }
-        return null;
+        return createCursor(
+                new WorkerCall(
+                        context,
+                        partitions,
+                        true,
+                        (worker, cursors, _) -> transport.call(
+                                worker,
+                                endpoint,
+                                requests.apply(cursors.getFirst().partition()),
+                                VALIDATION_TIMEOUT_MILLIS)),
+                false);
     }
 
     private HistoryCursor openCursor(

@@ -3,8 +3,11 @@ package dev.tidemark.gateway.stage;
 import com.google.common.base.Verify;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import dev.tidemark.commit.change.ChunkBuffers;
 import dev.tidemark.commit.change.EncodedChanges;
@@ -31,7 +34,9 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.memory.MemoryContext;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.SequencerClient;
 import dev.tidemark.gateway.read.ClusterSource;
@@ -40,6 +45,7 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -87,6 +93,9 @@ public final class Stage {
     /** The throttle counts this many times the bytes of a write that workers evaluate. Their scans outrun any client, and load every replica. */
     private static final int EVALUATED_BYTE_WEIGHT = 3;
 
+    /** Tables are validated concurrently while that takes at most this many requests. */
+    private static final int MAX_OPEN_VALIDATION_COUNT = 128;
+
     private static final int UNVALIDATED_KEY_BYTES = 64;
     private static final int RESERVATION_STEP_BYTES = 1 << 16;
 
@@ -106,7 +115,7 @@ public final class Stage {
     private final ReadSet newKeys;
     private final ChangedKeyCollector changedKeys = new ChangedKeyCollector();
     private final Map<Integer, TableDefinition> newKeyTables = new TreeMap<>();
-    private final Set<Integer> newKeyPartitions = new TreeSet<>();
+    private final SetMultimap<Integer, Integer> newKeyPartitionsByTableId = LinkedHashMultimap.create();
     /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
     private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
 
@@ -163,7 +172,7 @@ public final class Stage {
     public void add(TableUpdate update, Catalog catalog) {
         if (update.isNewKey()) {
             newKeys.addKey(newKeyTables.computeIfAbsent(update.tableId(), catalog::getTable), update.key());
-            newKeyPartitions.add(Topology.getPartition(update.key(), partitionCount));
+            newKeyPartitionsByTableId.put(update.tableId(), Topology.getPartition(update.key(), partitionCount));
         }
         if (validatedTimestamp != 0 && update.diff() > 0) {
             addUnvalidatedKey(update);
@@ -192,7 +201,7 @@ public final class Stage {
                         newKeys.addKeyRange(newKeyTables.computeIfAbsent(tableId, catalog::getTable), bounds));
         changes.chunks().stream()
                 .filter(chunk -> changes.newKeyBounds().containsKey(chunk.tableId()))
-                .forEach(chunk -> newKeyPartitions.add(chunk.partition()));
+                .forEach(chunk -> newKeyPartitionsByTableId.put(chunk.tableId(), chunk.partition()));
         clearUnvalidatedKeys();
         validatedTimestamp = 0;
         buffers.addChanges(changes, chunk -> unsentChunks.add(List.of(chunk)));
@@ -255,10 +264,11 @@ public final class Stage {
     }
 
     private void awaitFirstReplicas(ClusterSource source, Set<Integer> partitions) {
-        source.checkStage(
-                WorkerProtocol.PREPARE_STAGE,
-                partitions,
-                partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true));
+        source.startStageCheck(
+                        WorkerProtocol.PREPARE_STAGE,
+                        partitions,
+                        partition -> new WorkerProtocol.PrepareStage(id, chunkTimestamp, partition, true))
+                .drain(_ -> {});
     }
 
     private void addReference(ChunkReference reference) {
@@ -362,25 +372,54 @@ public final class Stage {
             return null;
         }
         flushChunks(0);
-        for (TableDefinition table : newKeyTables.values()) {
-            Update duplicate = source.checkStage(
-                    WorkerProtocol.VALIDATE_STAGE,
-                    newKeyPartitions,
-                    partition -> new WorkerProtocol.ValidateStage(
-                            id,
-                            partition,
-                            validatedTimestamp,
-                            timestamp,
-                            chunkTimestamp,
-                            table.id(),
-                            List.copyOf(unvalidatedKeys.get(new TablePartition(table.id(), partition)))));
-            if (duplicate != null) {
-                return WriteExpansion.createUniqueViolation(table, duplicate.row());
+        for (List<TableDefinition> tables :
+                Iterables.partition(newKeyTables.values(), Math.max(1, MAX_OPEN_VALIDATION_COUNT / partitionCount))) {
+            if (findDuplicate(source, tables, timestamp) instanceof SqlError error) {
+                return error;
             }
         }
         validatedTimestamp = timestamp;
         clearUnvalidatedKeys();
         return null;
+    }
+
+    /** Validates {@code tables} concurrently, and returns the error of the first that has one. */
+    private @Nullable SqlError findDuplicate(ClusterSource source, List<TableDefinition> tables, long timestamp) {
+        List<UpdateCursor> validations = new ArrayList<>();
+        try {
+            tables.forEach(table -> validations.add(startValidation(source, table.id(), timestamp)));
+            for (int index = 0; index < tables.size(); index++) {
+                Iterator<Update> duplicates = Cursors.iterateUpdates(validations.get(index));
+                if (duplicates.hasNext()) {
+                    return WriteExpansion.createUniqueViolation(
+                            tables.get(index), duplicates.next().row());
+                }
+            }
+            return null;
+        } finally {
+            validations.forEach(UpdateCursor::close);
+        }
+    }
+
+    /** It skips the partitions in which neither the table nor its staged rows have changed since the last validation. */
+    private UpdateCursor startValidation(ClusterSource source, int tableId, long timestamp) {
+        Set<Integer> partitions = new TreeSet<>(newKeyPartitionsByTableId.get(tableId));
+        if (validatedTimestamp != 0 && source.isKnownUnchanged(tableId, validatedTimestamp, timestamp)) {
+            partitions.removeIf(partition -> !unvalidatedKeys.containsKey(new TablePartition(tableId, partition)));
+        }
+        return partitions.isEmpty()
+                ? Cursors.EMPTY
+                : source.startStageCheck(
+                        WorkerProtocol.VALIDATE_STAGE,
+                        partitions,
+                        partition -> new WorkerProtocol.ValidateStage(
+                                id,
+                                partition,
+                                validatedTimestamp,
+                                timestamp,
+                                chunkTimestamp,
+                                tableId,
+                                List.copyOf(unvalidatedKeys.get(new TablePartition(tableId, partition)))));
     }
 
     /**

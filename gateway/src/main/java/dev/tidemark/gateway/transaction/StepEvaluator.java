@@ -352,11 +352,20 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
             fanOut = null;
             earlierChangeCount = state.getSource().getChangeCount();
             try {
+                prefetchUnchangedTables(timestamp);
                 liveTransaction.advanceTimestamp(timestamp);
             } catch (SqlException e) {
                 throw convertCatchUpError(e);
             }
             hold.moveTo(timestamp);
+        }
+    }
+
+    private void prefetchUnchangedTables(long timestamp) {
+        Set<Integer> tableIds = liveTransaction.collectReadTableIds();
+        tableIds.addAll(stagedTableIds);
+        if (tableIds.size() > getLimits().getMaxUnfilteredTableCount()) {
+            state.getSource().prefetchUnchangedTables(tableIds, liveTransaction.getTimestamp(), timestamp);
         }
     }
 

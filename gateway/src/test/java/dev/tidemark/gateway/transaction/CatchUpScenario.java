@@ -92,6 +92,10 @@ record CatchUpScenario(
         ScriptedSession.runScript(limits, session -> {
             session.executeElsewhere("CREATE TABLE trips (id bigint PRIMARY KEY, load bigint)");
             setup.forEach(session::executeElsewhere);
+            // Both versions must give the same results.
+            if (answered.size() % 2 == 0) {
+                session.raiseVersion();
+            }
             earlierWrites.forEach(session::executeElsewhere);
             Transaction transaction = session.beginTransaction();
             List<Object> results = answerStatements(session, transaction, answered);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -56,6 +57,9 @@ class CatchUpWorkTest {
                 SimulatedClient client = fixture.createClient("administrator");
                 client.executeDdl("CREATE TABLE events (id bigint PRIMARY KEY, code bigint UNIQUE, status int)");
                 client.executeDdl("CREATE TABLE notes (id bigint PRIMARY KEY, event_id bigint REFERENCES events)");
+                client.executeDdl("CREATE INDEX ON notes (event_id)");
+                client.executeDdl(
+                        "CREATE TABLE late_notes (id bigint PRIMARY KEY, event_id bigint REFERENCES events ON DELETE CASCADE INITIALLY DEFERRED)");
                 client.raiseVersion();
                 checkCommit(
                         client.executeWrite("INSERT INTO events SELECT k, k, 0 FROM " + formatKeys(2, 2, storedCount)));
@@ -142,6 +146,94 @@ class CatchUpWorkTest {
                     .as("mismatches and deferrals of batches of %d keys", keyCount)
                     .containsOnly(0.0);
         }
+    }
+
+    /** Each {@code #} stands for the even key of one statement. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM events WHERE id = #",
+                "UPDATE events SET status = 1 WHERE code = # AND status <> #",
+                "UPDATE events SET status = 1 WHERE id BETWEEN # AND # + 1",
+                "UPDATE events e SET status = o.status + 1 FROM events o WHERE e.id = # AND o.code = e.id",
+                "INSERT INTO notes VALUES (#, #)",
+                "INSERT INTO late_notes VALUES (#, #)",
+                "SELECT count(*) FROM events WHERE id BETWEEN # AND # + 1"
+            })
+    void requestsDoNotGrowWithUnaffectedStatements(String statement) {
+        for (boolean startsStaged : new boolean[] {false, true}) {
+            List<Integer> requestCounts = Stream.of(100, 400)
+                    .map(count -> countCommitRequests(
+                            count,
+                            startsStaged,
+                            List.of(),
+                            IntStream.rangeClosed(1, count)
+                                    .mapToObj(index -> statement.replace("#", Integer.toString(2 * index)))
+                                    .toList()))
+                    .toList();
+            assertThat(requestCounts.getLast())
+                    .as("requests with 100 and 400 statements: %s", requestCounts)
+                    .isLessThan(requestCounts.getFirst() + 50);
+        }
+    }
+
+    @Test
+    void requestsDoNotGrowWithUnchangedTables() {
+        List<Integer> requestCounts = Stream.of(2, 60)
+                .map(count -> countCommitRequests(
+                        100,
+                        true,
+                        IntStream.range(0, count)
+                                .mapToObj(index ->
+                                        "CREATE TABLE codes" + index + " (id bigint PRIMARY KEY, code bigint UNIQUE)")
+                                .toList(),
+                        IntStream.range(0, count)
+                                .mapToObj(index ->
+                                        "INSERT INTO codes" + index + " SELECT k, k FROM " + formatKeys(1, 1, 70))
+                                .toList()))
+                .toList();
+        assertThat(requestCounts.getLast())
+                .as("requests with 2 and 60 tables: %s", requestCounts)
+                .isLessThan(requestCounts.getFirst() + 20);
+    }
+
+    @Test
+    void catchUpReadsNoDeferredKeyAgain() {
+        int keyCount = 3_000;
+        List<Long> scannedCounts = new ArrayList<>();
+        for (int changeCount = 0; changeCount <= 1; changeCount++) {
+            String write = "UPDATE events SET status = 1 WHERE id <= " + 2 * changeCount;
+            Fixture.runScript(1, keyCount, fixture -> {
+                SimulatedClient batch = fixture.createClient("batch");
+                Transaction transaction = batch.runInteractively(
+                        "INSERT INTO late_notes SELECT k, k FROM " + formatKeys(2, 2, keyCount),
+                        "INSERT INTO notes VALUES (1, 2)");
+                checkCommit(fixture.createClient("writer").executeWrite(write));
+                scannedCounts.add(checkCommit(batch.commitInteractively(transaction))
+                        .statistics()
+                        .scannedRowCount());
+            });
+        }
+        assertThat(scannedCounts).as("rows that the commit examines").allMatch(count -> count < keyCount + 100);
+    }
+
+    /** Returns the requests to workers that the commit of {@code statements} makes after an update of the event 2, which changes no result. */
+    private static int countCommitRequests(
+            int storedCount, boolean startsStaged, List<String> definitions, List<String> statements) {
+        List<Integer> callCounts = new ArrayList<>();
+        Fixture.runScript(1, storedCount, fixture -> {
+            SimulatedClient writer = fixture.createClient("writer");
+            definitions.forEach(writer::executeDdl);
+            SimulatedClient batch = fixture.createClient("batch");
+            String firstWrite = "INSERT INTO notes SELECT -k, NULL FROM " + formatKeys(1, 1, startsStaged ? 100 : 1);
+            Transaction transaction = batch.runInteractively(
+                    Stream.concat(Stream.of(firstWrite), statements.stream()).toArray(String[]::new));
+            checkCommit(writer.executeWrite("UPDATE events SET status = 5 WHERE id = 2"));
+            int initialCount = fixture.cluster.getWorkerCallCount();
+            checkCommit(batch.commitInteractively(transaction));
+            callCounts.add(fixture.cluster.getWorkerCallCount() - initialCount);
+        });
+        return callCounts.getFirst();
     }
 
     /** A catch-up may list as many changed keys as a quarter of those that it would otherwise send, so the measured changes exceed that. */

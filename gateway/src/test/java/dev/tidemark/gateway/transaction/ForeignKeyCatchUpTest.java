@@ -76,6 +76,34 @@ class ForeignKeyCatchUpTest {
                 .checkSeeds(100);
     }
 
+    /** The keys that these writes defer depend on the loads, which concurrent writes change. */
+    @ParameterizedTest
+    @CsvSource({"8192, false", "4, false", "4, true"})
+    void deferredKeysFollowCorrections(int maxRowCount, boolean startsStaged) {
+        List<String> writes = List.of(
+                "INSERT INTO holds SELECT 100 + 20 * # + id, NULL, load FROM depots WHERE id = # % 2",
+                "INSERT INTO holds VALUES (2 + #, NULL, # % 10)",
+                "UPDATE holds SET later_dock = (SELECT load FROM depots WHERE id = # % 2) WHERE id = 1",
+                "DELETE FROM docks WHERE id = (SELECT load FROM depots WHERE id = # % 2) AND id > 0",
+                "INSERT INTO docks SELECT load, NULL, NULL, 0 FROM depots WHERE id = # % 2 ON CONFLICT DO NOTHING",
+                "DELETE FROM holds WHERE later_dock = (SELECT load FROM depots WHERE id = # % 2)");
+        List<String> concurrentWrites = List.of(
+                "UPDATE depots SET load = # WHERE id = # % 2",
+                "UPDATE depots SET load = # WHERE id = # % 2",
+                "INSERT INTO docks VALUES (9 + # % 3, NULL, NULL, 0) ON CONFLICT DO NOTHING",
+                "INSERT INTO holds SELECT 20 + #, NULL, id FROM docks WHERE id = # ON CONFLICT DO NOTHING",
+                "DELETE FROM docks WHERE id = # AND NOT EXISTS (SELECT FROM holds WHERE docks.id IN (dock, later_dock))");
+        new CatchUpScenario(
+                        new RequestLimits(maxRowCount, 1 << 20, 256),
+                        SETUP,
+                        writes,
+                        OTHER_STATEMENTS,
+                        concurrentWrites,
+                        startsStaged,
+                        ForeignKeyCatchUpTest::readRows)
+                .checkSeeds(100);
+    }
+
     @ParameterizedTest
     @CsvSource({"8192, false", "4, false", "4, true"})
     void mergeAndWritesInWithCatchUpAlike(int maxRowCount, boolean startsStaged) {

@@ -92,6 +92,11 @@ final class ScriptedSession {
         administrator.executeDdl(ddl);
     }
 
+    void raiseVersion() {
+        administrator.raiseVersion();
+        coordinator.refreshCatalog(new Cancellation());
+    }
+
     /** Builds the storage of the materialized views. */
     void maintainViews() {
         SimulatedMaintainer maintainer = new SimulatedMaintainer(coordinator);

@@ -97,6 +97,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private int refillCount;
     private int unpreparedChunkCount;
     private int readCount;
+    private int workerCallCount;
     private int changeKeyCount;
     private int laggingReadCount;
 
@@ -177,6 +178,10 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     /** Returns the number of chunks that were appended since workers were last asked to sort all chunks of a stage. */
     int getUnpreparedChunkCount() {
         return unpreparedChunkCount;
+    }
+
+    int getWorkerCallCount() {
+        return workerCallCount;
     }
 
     int getReadCount() {
@@ -282,6 +287,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     }
 
     private Object serveWorkerCall(Object message) {
+        workerCallCount++;
         boolean isRecovering = drawFault();
         if (message instanceof LookUpProtocol.LookUpBatch batch) {
             int pageSize = isRecovering ? 0 : drawPageSize();
@@ -319,6 +325,9 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
             encodedPageCount++;
             return page.withChanges(ChunkEncoder.encodePage(
                     page.updates(), store.locateRows(read, page), read.write(), PARTITION_COUNT, () -> false));
+        }
+        if (message instanceof WorkerProtocol.FindChangedTables search) {
+            return store.findChangedTables(search);
         }
         if (message instanceof WorkerProtocol.CountRange count) {
             return declinesRanges

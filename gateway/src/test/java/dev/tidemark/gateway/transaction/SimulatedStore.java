@@ -230,6 +230,19 @@ final class SimulatedStore {
                 .toList();
     }
 
+    WorkerProtocol.Rows findChangedTables(WorkerProtocol.FindChangedTables request) {
+        List<Update> changedIds = request.tableIds().stream()
+                .filter(id -> getTable(id).entrySet().stream()
+                        .anyMatch(entry ->
+                                request.partitions().contains(Topology.getPartition(entry.getKey(), partitionCount))
+                                        && !entry.getValue()
+                                                .subMap(request.afterTimestamp(), false, request.timestamp(), true)
+                                                .isEmpty()))
+                .map(id -> new Update(Row.of((long) id), 1))
+                .toList();
+        return new WorkerProtocol.Rows(changedIds, List.of(), List.of(), 0);
+    }
+
     WorkerProtocol.Rows validate(WorkerProtocol.ValidateStage request) {
         TableDefinition table = catalog.getTable(request.tableId());
         Multiset<Bytes> keyCounts = new Multiset<>();

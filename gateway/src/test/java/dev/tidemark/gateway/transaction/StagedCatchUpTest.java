@@ -21,6 +21,8 @@ class StagedCatchUpTest {
             "UPDATE docks SET load = (SELECT sum(load) FROM docks WHERE id > #) WHERE id = #",
             "UPDATE docks d SET load = e.load FROM docks e WHERE e.id = d.load",
             "UPDATE docks SET load = 0 WHERE id = (SELECT id FROM docks ORDER BY zone, id LIMIT 1)",
+            "UPDATE docks SET load = load + 2 WHERE id BETWEEN # / 2 AND # AND load <> #",
+            "UPDATE docks SET zone = 0 WHERE abs(load - 6) = # % 6",
             "DELETE FROM docks WHERE id = #",
             "DELETE FROM docks WHERE load > #",
             "INSERT INTO docks VALUES (#, 1, #, 30 + #)",
@@ -50,6 +52,7 @@ class StagedCatchUpTest {
                         List.of(
                                 "CREATE TABLE docks (id bigint PRIMARY KEY, zone bigint, load bigint, code bigint UNIQUE)",
                                 "CREATE INDEX ON docks (zone)",
+                                "CREATE INDEX ON docks (abs(load - 6))",
                                 "INSERT INTO docks SELECT n, n % 3, n * 5 % 12, n FROM generate_series(0, 8) n"),
                         WRITES,
                         OTHER_STATEMENTS,

@@ -7,7 +7,6 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.StoredTable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The stages that have chunks in this partition and are neither committed nor dropped. The apply thread changes them. */
 final class OpenStages {
@@ -104,11 +104,11 @@ final class OpenStages {
     }
 
     /** Starts to sort the remaining chunks of the stage, and returns its batches by table id. Any thread may call it. */
-    Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long stageId) {
-        Map<Integer, CompletableFuture<List<DeltaBatch>>> batches = new HashMap<>();
-        stages.getOrDefault(stageId, Map.of())
-                .forEach((tableId, staged) -> batches.put(tableId, staged.captureBatches()));
-        return batches;
+    @Nullable
+    CompletableFuture<List<DeltaBatch>> captureStage(long stageId, int tableId) {
+        return stages.getOrDefault(stageId, Map.of()).get(tableId) instanceof StagedTable staged
+                ? staged.captureBatches()
+                : null;
     }
 
     /** See {@link PartitionReplica#prepareStage}. Any thread may call it. */

@@ -165,9 +165,9 @@ public final class PartitionReplica implements AutoCloseable {
         return tables.resolveTable(tableId);
     }
 
-    /** Returns, by table id, batches whose sum is the chunks of one part of a stage so far. The caller must hold a pin. */
-    public Map<Integer, CompletableFuture<List<DeltaBatch>>> captureStage(long partId) {
-        return stages.captureStage(partId);
+    /** Returns batches whose sum is the chunks of one table in one part of a stage so far, or null if it has none. The caller must hold a pin. */
+    public @Nullable CompletableFuture<List<DeltaBatch>> captureStage(long partId, int tableId) {
+        return stages.captureStage(partId, tableId);
     }
 
     /**

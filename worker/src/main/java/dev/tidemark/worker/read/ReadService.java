@@ -255,6 +255,20 @@ public final class ReadService implements AutoCloseable {
         return response;
     }
 
+    /** Handles {@link WorkerProtocol#FIND_CHANGED_TABLES} without blocking. */
+    public CompletableFuture<WorkerProtocol.ReadResponse> findChangedTables(WorkerProtocol.FindChangedTables request) {
+        CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();
+        Runnable search = () -> completeRead(ChangedTableFinder.findChangedTables(replicas, request), response);
+        runGuarded(response, () -> {
+            request.partitions().forEach(this::checkServing);
+            runWhenApplied(
+                    request.timestamp(),
+                    response,
+                    () -> enqueueRequest(lookUpPool, Cancellation::new, response, search));
+        });
+        return response;
+    }
+
     /** Handles {@link WorkerProtocol#COUNT_RANGE} without blocking. */
     public CompletableFuture<WorkerProtocol.ReadResponse> countRange(WorkerProtocol.CountRange request) {
         CompletableFuture<WorkerProtocol.ReadResponse> response = new CompletableFuture<>();

@@ -56,8 +56,7 @@ final class StageValidator {
         Row duplicate = null;
         // The first part commits at its own timestamp, so the second must not cancel a duplicate in it.
         for (long partId : List.of(request.stageId(), PartitionRecord.Chunk.getSecondPartId(request.stageId()))) {
-            CompletableFuture<List<DeltaBatch>> part =
-                    replica.captureStage(partId).get(request.tableId());
+            CompletableFuture<List<DeltaBatch>> part = replica.captureStage(partId, request.tableId());
             if (duplicate == null && table != null && !table.isAdditive() && part != null) {
                 batches.addAll(part.join());
                 duplicate = new StageValidator(table, batches, request).checkStage(replica);

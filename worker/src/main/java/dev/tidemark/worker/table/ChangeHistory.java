@@ -52,7 +52,13 @@ public record ChangeHistory(Keyspace keyspace, StoredTable table) {
         return !listDeletions(afterTimestamp, lastTimestamp).isEmpty();
     }
 
-    /** The same over {@code layers} of this history. */
+    /** Returns whether the table has a change in {@code (afterTimestamp, lastTimestamp]}. */
+    public boolean hasChanges(long afterTimestamp, long lastTimestamp) {
+        return hasRangeDeletion(afterTimestamp, lastTimestamp)
+                || scanChanges(encodePosition(afterTimestamp + 1, new byte[0]), lastTimestamp, _ -> false) != null;
+    }
+
+    /** As {@link #scanChanges(byte[], long, Predicate)}, over {@code layers} of this history. */
     byte @Nullable [] scanChanges(List<Layer> layers, byte[] position, long lastTimestamp, Predicate<Cursor> visitor) {
         byte[] start = position;
         for (RangeDeletion deletion : listDeletions(getTimestamp(position) - 1, lastTimestamp)) {

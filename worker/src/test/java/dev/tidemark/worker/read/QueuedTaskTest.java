@@ -139,7 +139,7 @@ class QueuedTaskTest {
     private long commitSortedStage(long fromId, long toId, long diff) {
         log.addChunk(++stageId, ITEMS, TestSchema.createUpdates(fromId, toId, diff));
         applyEntry();
-        replica.getReplica().captureStage(stageId).values().forEach(CompletableFuture::join);
+        replica.getReplica().captureStage(stageId, ITEMS.id()).join();
         return applyEntry(new ControlRecord.StageCommitted(stageId));
     }
 

@@ -270,6 +270,27 @@ class ReplicaBehaviorTest {
     }
 
     @Test
+    void tableHasChangedExactlyInRangesWithOneOfItsCommits() {
+        long start = applyEntry();
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT, ROW_COUNT + 1));
+        long inserted = applyEntry();
+        log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(0, 10, -1));
+        long staged = applyEntry();
+        long committed = applyEntry(new ControlRecord.StageCommitted(STAGE_ID));
+        long end = applyEntry();
+
+        assertThat(List.of(hasChanged(start, inserted), hasChanged(staged, committed), hasChanged(start, end)))
+                .containsOnly(true);
+        assertThat(List.of(hasChanged(inserted, staged), hasChanged(committed, end)))
+                .containsOnly(false);
+    }
+
+    private boolean hasChanged(long afterTimestamp, long timestamp) {
+        var request = new WorkerProtocol.FindChangedTables(List.of(ITEMS_ID), List.of(0), afterTimestamp, timestamp);
+        return !ChangedTableFinder.findChangedTables(replica, request).updates().isEmpty();
+    }
+
+    @Test
     void validationFindsDuplicatesInStageAndInTable() {
         log.addChunk(STAGE_ID, ITEMS, TestSchema.createUpdates(ROW_COUNT, ROW_COUNT + 10, 1));
         log.addChunk(
