@@ -337,8 +337,19 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Starts a dataflow that yields only the changes after {@code timestamp}. The plan must be stateless. */
     void resume(long timestamp, TransactionHost host) {
-        evaluation = new Evaluation.Live(
-                Objects.requireNonNull(plan).getDataflow().resume(createEnvironment(host), timestamp), true);
+        DataflowPlan dataflowPlan = Objects.requireNonNull(plan).getDataflow();
+        // A resumed join catches up on all rows of its tables. One that starts from keys finds out which it needs by
+        // reading them again.
+        if (dataflowPlan.isIndexed() && !dataflowPlan.isLinear()) {
+            Dataflow loaded = dataflowPlan.start(createEnvironment(host), DataflowPlan.Mode.LIVE);
+            evaluation = new Evaluation.Live(loaded, true);
+            loaded.hydrate(timestamp).drain(_ -> {});
+            if (loaded.getErrors().isEmpty()) {
+                return;
+            }
+            loaded.close();
+        }
+        evaluation = new Evaluation.Live(dataflowPlan.resume(createEnvironment(host), timestamp), true);
     }
 
     void hydrate(long timestamp, TransactionHost host, ChangeListener newListener) {

@@ -47,6 +47,11 @@ public final class Execution implements AutoCloseable {
     /** The open stores of this execution and of its descendants. */
     private @Nullable Set<SpillStore> stores;
 
+    /** Children and siblings inherit it. */
+    private @Nullable LookupTrackers trackers;
+
+    private @Nullable MemoryContext concurrentMemory;
+
     public Execution(Environment environment, boolean live) {
         this(environment, environment.getSource(), environment.getLimits(), live, null);
     }
@@ -63,6 +68,7 @@ public final class Execution implements AutoCloseable {
         this.context = environment.getContext();
         this.live = live;
         this.parent = parent;
+        trackers = parent == null ? null : parent.trackers;
     }
 
     /** Returns an execution whose memory counts toward this one until it is closed. */
@@ -76,7 +82,29 @@ public final class Execution implements AutoCloseable {
 
     /** Returns an execution that does not advance, for one of {@code threadCount} other threads. Any thread may call it. */
     Execution createSibling(DataSource siblingSource, int threadCount) {
-        return new Execution(environment, siblingSource, limits.divideAmong(threadCount), false, null);
+        Execution sibling = new Execution(environment, siblingSource, limits.divideAmong(threadCount), false, null);
+        sibling.trackers = trackers;
+        return sibling;
+    }
+
+    /** Returns a child that does not advance, and whose joins report their keys to {@code childTrackers}. */
+    Execution createTrackedChild(DataSource childSource, LookupTrackers childTrackers) {
+        Execution child = createChild(false, childSource);
+        child.trackers = childTrackers;
+        return child;
+    }
+
+    LookupTrackers.@Nullable CountingTracker findTracker(JoinInput input) {
+        return trackers == null ? null : trackers.findTracker(input);
+    }
+
+    /** Returns a context that any thread may use, and that is closed with the root execution. */
+    MemoryContext getConcurrentMemory() {
+        Execution root = getRoot();
+        if (root.concurrentMemory == null) {
+            root.concurrentMemory = limits.memory().createChild();
+        }
+        return root.concurrentMemory;
     }
 
     DataSource getSource() {
@@ -228,6 +256,9 @@ public final class Execution implements AutoCloseable {
         }
         reservedBytes = 0;
         pooledBytes = 0;
+        if (concurrentMemory != null) {
+            concurrentMemory.close();
+        }
         if (stores != null) {
             for (Execution owner = parent; owner != null; owner = owner.parent) {
                 if (owner.stores != null) {

@@ -59,6 +59,9 @@ final class JoinOperator implements Operator {
     /** Whether the left input is tracked whole. A look-up would also return rows whose keys the parent never loaded. */
     private boolean mayDropLeftRows;
 
+    /** Whether a look-up can return left rows whose changes do not arrive, so that {@link #leftOperands} must not keep them. */
+    private volatile boolean missesLeftChanges;
+
     /** The left rows for the thresholds of right rows, and the reverse. Each is created at the first change of the other input. */
     private @Nullable OperandIndex leftOperands;
 
@@ -93,6 +96,22 @@ final class JoinOperator implements Operator {
         left.resume();
         leftRows = null;
         right.switchToLookups();
+    }
+
+    @Override
+    public KeyTracker resumeByKeys(LookupTrackers joins) {
+        leftRows = null;
+        right.resumeByKeys(joins);
+        KeyTracker tracker = left.resumeByKeys(joins);
+        missesLeftChanges = tracker != KeyTracker.NONE;
+        return !missesLeftChanges
+                ? tracker
+                : keys -> {
+                    tracker.trackKeys(keys);
+                    if (keys == null) {
+                        missesLeftChanges = false;
+                    }
+                };
     }
 
     @Override
@@ -510,7 +529,9 @@ final class JoinOperator implements Operator {
         }
 
         private UpdateCursor openAffectedLeftRows(Slice slice) {
-            if (leftOperands == null && node.rightThresholds().get() instanceof JoinThresholds thresholds) {
+            if (leftOperands == null
+                    && !missesLeftChanges
+                    && node.rightThresholds().get() instanceof JoinThresholds thresholds) {
                 leftOperands = new OperandIndex(thresholds, matcher.getLeftKeys(), execution);
             }
             OperandIndex operands = leftOperands;

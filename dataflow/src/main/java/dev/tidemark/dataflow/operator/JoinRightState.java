@@ -1,17 +1,19 @@
 package dev.tidemark.dataflow.operator;
 
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Cursors;
-import dev.tidemark.dataflow.source.KeyHashes;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Provides the right rows that batches of left rows need.
@@ -20,8 +22,8 @@ import java.util.function.Consumer;
  * the whole input if that is small. Otherwise it stops keeping rows, and looks them up for each batch. Without
  * the indexes for that it loads the whole input however large it is, which may spill.
  *
- * <p>A dataflow that advances first looks the rows up through the operator that has loaded the earlier ones, if that can track the further
- * keys. It then neither reads nor catches up on the rows of other keys.
+ * <p>Look-ups for a dataflow that advances report their keys to a {@link KeyTracker}, and it reads the whole input only after too many for
+ * that. It then neither reads nor catches up on the rows of other keys.
  */
 final class JoinRightState {
     private static final int KEY_BYTES = 120;
@@ -39,6 +41,7 @@ final class JoinRightState {
         LOAD_KEYS,
         LOAD_CORRELATED,
         LOAD_ALL,
+        /** While {@link #tracker} is selective. */
         LOOK_UP_TRACKED,
         LOOK_UP
     }
@@ -71,8 +74,14 @@ final class JoinRightState {
     private long wideKeyBytes;
     private boolean loadedAll;
 
-    /** The keys of all loads and look-ups through {@link #operator}, with repetitions. */
-    private long trackedKeyCount;
+    /** The same keys in the form of a load, if a {@link #tracker} may have to take them over. */
+    private List<Row> loadedKeyRows = new ArrayList<>(0);
+
+    /** Receives every key that is read. It belongs to {@link #operator}, or to a resumed join whose rows this one computes. */
+    private LookupTrackers.@Nullable CountingTracker tracker;
+
+    /** The execution of the look-ups. */
+    private Execution lookupExecution;
 
     /** Whether the rows of the loaded keys have exceeded the limit on a whole input. */
     private boolean isKnownLarge;
@@ -86,6 +95,8 @@ final class JoinRightState {
         this.input = input;
         this.matcher = matcher;
         this.execution = execution;
+        lookupExecution = execution;
+        tracker = execution.findTracker(input);
         strategy = input.correlatedNode() != null
                 ? Strategy.LOAD_CORRELATED
                 : input.keyPositions().isEmpty() ? Strategy.LOAD_ALL : Strategy.LOAD_KEYS;
@@ -103,6 +114,9 @@ final class JoinRightState {
         return switch (strategy) {
             case LOAD_ALL -> requestAllRows(timestamp);
             case LOAD_CORRELATED -> {
+                if (tracker != null) {
+                    tracker.trackKeys(input.extractKeys(leftRows, matcher.getLeftKeys()));
+                }
                 UpdateCursor rows = execution.mapUpdates(operator.loadRows(leftRows, timestamp), (update, output) -> {
                     correlatedRowListener.accept(update);
                     output.add(update);
@@ -117,6 +131,10 @@ final class JoinRightState {
                     extraBytes += Math.max(0, key.estimateHeapBytes() - NARROW_KEY_ROW_BYTES);
                 }
                 wideKeyBytes += extraBytes;
+                trackKeys(keys);
+                if (execution.isLive() && supportsLookups()) {
+                    loadedKeyRows.addAll(keys);
+                }
                 operatorExecution.reserveBytes((long) KEY_BYTES * keys.size() + extraBytes);
                 yield new Request(keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp), index, false);
             }
@@ -129,6 +147,8 @@ final class JoinRightState {
     }
 
     Request requestAllRows(long timestamp) {
+        trackKeys(null);
+        tracker = null;
         UpdateCursor rows = loadedAll ? Cursors.EMPTY : operator.loadRows(null, timestamp);
         loadedAll = true;
         return new Request(rows, index, false);
@@ -146,14 +166,6 @@ final class JoinRightState {
     }
 
     private Request lookUpRows(List<Row> probes, JoinKeys probeKeys, long timestamp) {
-        if (strategy == Strategy.LOOK_UP_TRACKED) {
-            List<Row> keys = input.extractKeys(probes, probeKeys);
-            trackedKeyCount += keys.size();
-            return new Request(
-                    keys.isEmpty() ? Cursors.EMPTY : operator.loadRows(keys, timestamp),
-                    matcher.createRightIndex(execution),
-                    true);
-        }
         if (input.keyPositions().isEmpty()) {
             if (cachedTimestamp != timestamp) {
                 index.close();
@@ -163,8 +175,18 @@ final class JoinRightState {
             }
             return new Request(Cursors.EMPTY, index, false);
         }
+        List<Row> keys = input.extractKeys(probes, probeKeys);
+        trackKeys(keys);
         return new Request(
-                input.lookUpRows(probes, probeKeys, timestamp, execution), matcher.createRightIndex(execution), true);
+                keys.isEmpty() ? Cursors.EMPTY : input.evaluate(keys, timestamp, lookupExecution),
+                matcher.createRightIndex(execution),
+                true);
+    }
+
+    private void trackKeys(@Nullable List<Row> keys) {
+        if (tracker != null && (keys == null || !keys.isEmpty())) {
+            tracker.trackKeys(keys);
+        }
     }
 
     UpdateCursor openChanges(long afterTimestamp, long timestamp) {
@@ -183,8 +205,7 @@ final class JoinRightState {
     boolean isOverLimit() {
         DataflowLimits limits = execution.getLimits();
         if (strategy != Strategy.LOAD_KEYS) {
-            // No read set tells more keys apart.
-            return strategy == Strategy.LOOK_UP_TRACKED && trackedKeyCount > KeyHashes.MAX_COUNT;
+            return strategy == Strategy.LOOK_UP_TRACKED && tracker != null && !tracker.isSelective();
         }
         return supportsLookups()
                 ? loadedKeys.size() > limits.maxJoinKeyCount()
@@ -212,24 +233,49 @@ final class JoinRightState {
             return;
         }
         isKnownLarge |= index.getEntryCount() > execution.getLimits().maxJoinRowCount();
-        if (strategy == Strategy.LOAD_KEYS && execution.isLive() && operator.tryAllowRepeatedLoads()) {
-            switchToTrackedLookups();
+        if (strategy == Strategy.LOAD_KEYS && execution.isLive()) {
+            switchToTrackedLookups(timestamp);
+        } else if (strategy == Strategy.LOAD_KEYS && tracker != null) {
+            restartOperator(Strategy.LOOK_UP_TRACKED);
         } else if (isKnownLarge || !input.streaming() || !tryLoadAll(timestamp)) {
             switchToLookups();
         }
     }
 
-    private void switchToTrackedLookups() {
-        strategy = Strategy.LOOK_UP_TRACKED;
-        index.close();
-        index = matcher.createRightIndex(operatorExecution);
-        trackedKeyCount = loadedKeys.size();
-        operatorExecution.reserveBytes(-(KEY_BYTES * trackedKeyCount + wideKeyBytes));
-        loadedKeys = Set.of();
+    private void switchToTrackedLookups(long timestamp) {
+        List<Row> earlierKeys = loadedKeyRows;
+        LookupTrackers joins = new LookupTrackers();
+        resumeOperator(Strategy.LOOK_UP_TRACKED, joins);
+        for (List<Row> keys : Lists.partition(earlierKeys, Cursors.BATCH_SIZE)) {
+            trackKeys(keys);
+            // Only a look-up tells which keys the joins within the input read.
+            if (!joins.isEmpty()) {
+                input.evaluate(keys, timestamp, lookupExecution).drain(_ -> {});
+            }
+        }
     }
 
+    /** See {@link Operator#resumeByKeys}. */
+    void resumeByKeys(LookupTrackers joins) {
+        if (input.keyPositions().isEmpty()) {
+            switchToLookups();
+        } else {
+            joins.addTracker(input, resumeOperator(Strategy.LOOK_UP, joins));
+        }
+    }
+
+    private LookupTrackers.CountingTracker resumeOperator(Strategy newStrategy, LookupTrackers joins) {
+        restartOperator(newStrategy);
+        lookupExecution = execution.createTrackedChild(execution.getSource(), joins);
+        tracker = new LookupTrackers.CountingTracker(operator.resumeByKeys(joins));
+        return tracker;
+    }
+
+    /** Looks the rows up from now on, and depends on all of them. */
     void switchToLookups() {
         restartOperator(Strategy.LOOK_UP);
+        trackKeys(null);
+        tracker = null;
         if (execution.isLive()) {
             operator.resume();
         }
@@ -252,6 +298,7 @@ final class JoinRightState {
         operator = input.node().start(operatorExecution);
         index = matcher.createRightIndex(operatorExecution);
         loadedKeys = Set.of();
+        loadedKeyRows = List.of();
         loadedAll = false;
     }
 }

@@ -32,8 +32,8 @@ abstract class LinearNode implements Node {
             }
 
             @Override
-            public boolean tryAllowRepeatedLoads() {
-                return source.tryAllowRepeatedLoads();
+            public KeyTracker resumeByKeys(LookupTrackers joins) {
+                return source.resumeByKeys(joins);
             }
 
             @Override

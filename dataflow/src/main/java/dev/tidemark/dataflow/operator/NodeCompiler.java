@@ -110,7 +110,10 @@ final class NodeCompiler {
                 new ResumableGroupsNode(compile(groups.stateful()), Suppliers.memoize(() -> {
                     PhysicalPlan.GroupLookup lookup = groups.lookup().get();
                     return new ResumableGroupsNode.Lookup(
-                            compile(lookup.input()), compile(lookup.groups()), lookup.keyColumns());
+                            compile(lookup.input()),
+                            lookup.keyedInput() == null ? null : compile(lookup.keyedInput()),
+                            compile(lookup.groups()),
+                            lookup.keyColumns());
                 }));
         };
     }

@@ -39,11 +39,12 @@ public interface Operator {
     UpdateCursor advance(long afterTimestamp, long timestamp);
 
     /**
-     * Turns further loads by key into look-ups, if the operator keeps nothing but its keys. A load may then repeat earlier keys, and
-     * {@link #advance} may also return changes of keys that were never loaded. Returns false, without any effect, if it keeps more.
+     * As {@link #resume}, but it need only track the rows that the result is told. {@link #advance} may also return some of the changes of
+     * other keys. Whatever loads those rows must execute the same node with {@code joins}, to which this method adds.
      */
-    default boolean tryAllowRepeatedLoads() {
-        return false;
+    default KeyTracker resumeByKeys(LookupTrackers joins) {
+        resume();
+        return KeyTracker.NONE;
     }
 
     /** Tracks all rows without loading them. Only operators that can work without state support it. */

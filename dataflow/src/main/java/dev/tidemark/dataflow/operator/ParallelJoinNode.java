@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * because {@code input} is linear in the scan.
  *
  * <p>A dataflow that advances, such as that of a write, first tries an ordinary load, which lets the sequencer fold a small one. If that
- * yields many rows, it starts again as a query does, and from then on advances by index look-ups, because no thread keeps its state.
+ * scans or yields many rows, it starts again as a query does, and from then on advances by index look-ups, because no thread keeps its state. The
+ * threads report the keys that their joins read, so that it catches up only on those.
  *
  * @param input its first read must be the driving scan
  * @param accumulation present if {@code input} yields additive rows with a count of 1. It sums those that have equal keys.
@@ -106,10 +107,12 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
         private final Execution execution;
         private Operator operator;
         private final Execution firstAttempt;
+        private final TruncatingSource attemptSource;
 
         LiveOperator(Execution execution) {
             this.execution = execution;
-            firstAttempt = execution.createChild(true);
+            attemptSource = new TruncatingSource(execution.getSource());
+            firstAttempt = execution.createChild(true, attemptSource);
             operator = input.start(firstAttempt);
         }
 
@@ -126,16 +129,18 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
         @Override
         public UpdateCursor loadRows(
                 @Nullable List<Row> keys, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
-            UpdateCursor rows = operator.loadRows(keys, timestamp);
             DataSource sharedSource = execution.getSource().openViewSource(timestamp);
             if (sharedSource == null || !sharedSource.isThreadSafe()) {
-                return rows;
+                return operator.loadRows(keys, timestamp);
             }
-            return Cursors.defer(
-                    rows,
-                    () -> execution.tryCollect(rows, getSerialRowCount(execution)) instanceof List<Update> fewRows
-                            ? UpdateCursor.of(fewRows)
-                            : restartInParallel(sharedSource, timestamp, sinks));
+            attemptSource.limitNextRead(execution.getLimits().maxJoinKeyCount());
+            UpdateCursor rows = operator.loadRows(keys, timestamp);
+            return Cursors.defer(rows, () -> {
+                List<Update> fewRows = execution.tryCollect(rows, getSerialRowCount(execution));
+                return attemptSource.finishAttempt() || fewRows == null
+                        ? restartInParallel(sharedSource, timestamp, sinks)
+                        : UpdateCursor.of(fewRows);
+            });
         }
 
         @Override
@@ -147,8 +152,9 @@ record ParallelJoinNode(Node input, @Nullable Accumulation accumulation, boolean
                 DataSource sharedSource, long timestamp, Supplier<@Nullable ConcurrentSink> sinks) {
             firstAttempt.close();
             operator = input.start(execution);
-            operator.resume();
-            Execution load = execution.createChild(false, sharedSource);
+            LookupTrackers joins = new LookupTrackers();
+            operator.resumeByKeys(joins).trackKeys(null);
+            Execution load = execution.createTrackedChild(sharedSource, joins);
             // Any value may become an extreme when others are retracted.
             Accumulation retractable =
                     accumulation == null ? null : new Accumulation(null, accumulation.keys(), accumulation.sums());

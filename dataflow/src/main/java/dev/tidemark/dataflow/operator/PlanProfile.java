@@ -147,8 +147,8 @@ public final class PlanProfile implements PlanPrinter.Measurements {
         }
 
         @Override
-        public boolean tryAllowRepeatedLoads() {
-            return operator.tryAllowRepeatedLoads();
+        public KeyTracker resumeByKeys(LookupTrackers joins) {
+            return operator.resumeByKeys(joins);
         }
 
         @Override

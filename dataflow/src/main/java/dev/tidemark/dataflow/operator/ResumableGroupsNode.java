@@ -12,6 +12,7 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.physical.PhysicalPlan;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,11 +33,9 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
             SqlError.of(SqlState.SNAPSHOT_TOO_OLD, "a row that fails the view has changed, and its group is unknown");
 
     /**
-     * What resuming needs, compiled on first use.
-     *
-     * @param keyColumns the columns of {@code input} that are the key columns of {@code groups}; empty if it has none
+     * A {@link PhysicalPlan.GroupLookup}, compiled on first use.
      */
-    record Lookup(Node input, Node groups, List<Integer> keyColumns) {}
+    record Lookup(Node input, @Nullable Node keyedInput, Node groups, List<Integer> keyColumns) {}
 
     @Override
     public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
@@ -58,6 +57,15 @@ record ResumableGroupsNode(Node stateful, Supplier<Lookup> lookup) implements No
             public void resume() {
                 resumedInput = lookup.get().input().start(execution);
                 resumedInput.resume();
+            }
+
+            @Override
+            public KeyTracker resumeByKeys(LookupTrackers joins) {
+                if (!(lookup.get().keyedInput() instanceof Node keyedInput)) {
+                    return Operator.super.resumeByKeys(joins);
+                }
+                resumedInput = keyedInput.start(execution);
+                return resumedInput.resumeByKeys(joins);
             }
 
             @Override

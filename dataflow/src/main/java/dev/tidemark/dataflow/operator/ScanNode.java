@@ -3,6 +3,7 @@ package dev.tidemark.dataflow.operator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.DataflowLimits;
 import dev.tidemark.dataflow.source.Accumulator;
 import dev.tidemark.dataflow.source.Cursors;
@@ -142,10 +143,6 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
         /** The union of the loads by key, without the columns of {@link #lists}. */
         private @Nullable KeySummary trackedKeys;
 
-        /** Whether this operator counts the memory of {@link #trackedKeys}, and bounds it. Otherwise its consumer does. */
-        private boolean allowsRepeatedLoads;
-
-        private long reservedBytes;
         private long loadedKeyCount;
 
         private List<KeyCondition.Equal> lists = List.of();
@@ -166,7 +163,7 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             lists = access.evaluateLists(context);
             KeyCondition.Equal lookup = access.createLookup(keys, lists, context);
             if (execution.isLive()) {
-                trackKeys(keys, lookup);
+                trackKeys(keys, lookup, Long.MAX_VALUE, Long.MAX_VALUE);
             }
             if (lists.isEmpty()) {
                 return readRows(specs.apply(lookup, context), timestamp);
@@ -190,17 +187,35 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             trackAllRows();
         }
 
+        /** Unlike after loads, it bounds and counts the memory of the keys, because no consumer keeps them. */
         @Override
-        public boolean tryAllowRepeatedLoads() {
-            if (trackedKeys == null) {
-                return false;
-            }
-            allowsRepeatedLoads = true;
+        public KeyTracker resumeByKeys(LookupTrackers joins) {
+            StatementContext context = execution.getContext();
             DataflowLimits limits = execution.getLimits();
-            trackedKeys.setLimits(
-                    (long) LOOKUP_KEYS_PER_JOIN_ROW * limits.maxJoinRowCount(),
-                    limits.maxStatementBytes() / LOOKUP_KEY_MEMORY_DIVISOR);
-            return true;
+            MemoryContext memory = execution.getConcurrentMemory();
+            return keys -> {
+                List<KeyCondition.Equal> keyLists = keys == null ? List.of() : access.evaluateLists(context);
+                KeyCondition.Equal lookup = keys == null ? null : access.createLookup(keys, keyLists, context);
+                synchronized (this) {
+                    long previousBytes = estimateKeyBytes();
+                    if (keys == null || lookup == null) {
+                        trackAllRows();
+                        trackedKeys = null;
+                    } else if (completeSpec == null) {
+                        lists = keyLists;
+                        trackKeys(
+                                keys,
+                                lookup,
+                                (long) LOOKUP_KEYS_PER_JOIN_ROW * limits.maxJoinRowCount(),
+                                limits.maxStatementBytes() / LOOKUP_KEY_MEMORY_DIVISOR);
+                    }
+                    memory.addBytes(estimateKeyBytes() - previousBytes);
+                }
+            };
+        }
+
+        private long estimateKeyBytes() {
+            return trackedKeys == null ? 0 : trackedKeys.estimateHeapBytes();
         }
 
         @Override
@@ -227,19 +242,14 @@ record ScanNode(TableAccess access, BiFunction<KeyCondition, StatementContext, R
             return completeSpec;
         }
 
-        private void trackKeys(List<Row> keys, KeyCondition.Equal lookup) {
+        private void trackKeys(List<Row> keys, KeyCondition.Equal lookup, long maxKeyCount, long maxKeyBytes) {
             if (trackedKeys == null) {
-                trackedKeys = new KeySummary(lookup.columns(), Long.MAX_VALUE, Long.MAX_VALUE);
+                trackedKeys = new KeySummary(lookup.columns(), maxKeyCount, maxKeyBytes);
             }
             lookup.keys().forEach(trackedKeys::addKey);
             loadedKeyCount += lookup.keys().size();
             if (combinesLists()) {
                 resentKeys.addAll(keys);
-            }
-            if (allowsRepeatedLoads) {
-                long changeBytes = trackedKeys.estimateHeapBytes() - reservedBytes;
-                reservedBytes += changeBytes;
-                execution.reserveBytes(changeBytes);
             }
         }
 

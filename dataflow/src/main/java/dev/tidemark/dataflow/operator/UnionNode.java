@@ -31,6 +31,14 @@ record UnionNode(List<Node> inputs) implements Node {
                 sources.forEach(Operator::resume);
             }
 
+            @Override
+            public KeyTracker resumeByKeys(LookupTrackers joins) {
+                List<KeyTracker> trackers = sources.stream()
+                        .map(source -> source.resumeByKeys(joins))
+                        .toList();
+                return keys -> trackers.forEach(tracker -> tracker.trackKeys(keys));
+            }
+
             private UpdateCursor openAll(Function<Operator, UpdateCursor> opener) {
                 return Cursors.concatenate(sources.stream().map(opener).toList());
             }

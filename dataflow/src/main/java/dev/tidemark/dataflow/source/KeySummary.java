@@ -21,8 +21,8 @@ public final class KeySummary {
     private static final int MERGE_DIVISOR = 8;
 
     private final List<Integer> columns;
-    private long maxKeyCount;
-    private long maxKeyBytes;
+    private final long maxKeyCount;
+    private final long maxKeyBytes;
 
     /** It never changes, because conditions refer to it. */
     private Set<Bytes> sharedKeys = Set.of();
@@ -44,13 +44,6 @@ public final class KeySummary {
 
     public List<Integer> getColumns() {
         return columns;
-    }
-
-    /** Replaces the limits on the number and the total length of the keys that it keeps. */
-    public void setLimits(long newMaxKeyCount, long newMaxKeyBytes) {
-        maxKeyCount = newMaxKeyCount;
-        maxKeyBytes = newMaxKeyBytes;
-        applyLimits();
     }
 
     public void addKey(Bytes key) {

@@ -60,6 +60,7 @@ class CatchUpWorkTest {
                 client.executeDdl("CREATE INDEX ON notes (event_id)");
                 client.executeDdl(
                         "CREATE TABLE late_notes (id bigint PRIMARY KEY, event_id bigint REFERENCES events ON DELETE CASCADE INITIALLY DEFERRED)");
+                client.executeDdl("CREATE TABLE staging (k bigint)");
                 client.raiseVersion();
                 checkCommit(
                         client.executeWrite("INSERT INTO events SELECT k, k, 0 FROM " + formatKeys(2, 2, storedCount)));
@@ -94,6 +95,37 @@ class CatchUpWorkTest {
     @ValueSource(ints = {4_000, 7_000, 17_000})
     void workOfLargeJoinDoesNotGrowWithChangesOfOtherKeys(int keyCount) {
         checkWork(UPDATE, keyCount, 200, 2 * keyCount / 3);
+    }
+
+    /** Several threads evaluate a join of more than 1,024 scanned rows. Each {@code #} stands for the table of those rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                UPSERT,
+                UPDATE,
+                "DELETE FROM events USING # WHERE code = k",
+                "INSERT INTO events SELECT k, k, 1 FROM # WHERE NOT EXISTS (SELECT FROM events WHERE id = k)",
+                "UPDATE events e SET status = o.status FROM # JOIN events o ON o.code = k WHERE e.id = o.id",
+                "INSERT INTO notes SELECT sum(status), NULL FROM # JOIN events ON id = k",
+                "MERGE INTO events USING # ON id = k WHEN MATCHED THEN UPDATE SET status = 1 WHEN NOT MATCHED THEN INSERT VALUES (k, k, 1)"
+            })
+    void workOfJoinWithStagingTableDoesNotGrowWithChangesOfOtherKeys(String write) {
+        for (int keyCount : new int[] {1_000, 1_100, 4_500}) {
+            checkWork(write.replace("#", "staging"), keyCount, keyCount, 2 * keyCount);
+        }
+    }
+
+    /** The right inputs of these joins are more than a scan. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO notes SELECT k, NULL FROM # WHERE (SELECT sum(status) FROM events WHERE code = k) = 0",
+                "INSERT INTO notes SELECT k, o.id FROM # LEFT JOIN (events e JOIN events o ON o.code = e.id) ON e.code = k"
+            })
+    void workOfJoinWithComputedInputDoesNotGrowWithChangesOfOtherKeys(String write) {
+        for (int keyCount : new int[] {4_000, 6_000}) {
+            checkWork(write, keyCount, 200, 2 * keyCount);
+        }
     }
 
     @Test
@@ -146,6 +178,25 @@ class CatchUpWorkTest {
                     .as("mismatches and deferrals of batches of %d keys", keyCount)
                     .containsOnly(0.0);
         }
+    }
+
+    /** The update changes a row that the query has read, but not its result. */
+    @Test
+    void queryWithChangedKeyDoesNotCatchUpOnOtherKeys() {
+        Fixture.runScript(1, 200, fixture -> {
+            SimulatedClient batch = fixture.createClient("batch");
+            SimulatedClient writer = fixture.createClient("writer");
+            Transaction transaction = batch.runInteractively(
+                    "SELECT code FROM " + formatKeys(2, 2, 200) + " JOIN events ON id = k",
+                    "INSERT INTO staging VALUES (1)");
+            checkCommit(writer.executeWrite("UPDATE events SET status = 1 WHERE id = 2"));
+            checkCommit(writer.executeWrite("INSERT INTO events SELECT k, k, 0 FROM " + formatKeys(1, 2, 1_500)));
+
+            assertThat(checkCommit(batch.commitInteractively(transaction))
+                            .statistics()
+                            .caughtUpUpdateCount())
+                    .isBetween(1L, 10L);
+        });
     }
 
     /** Each {@code #} stands for the even key of one statement. */
@@ -239,8 +290,9 @@ class CatchUpWorkTest {
     /** A catch-up may list as many changed keys as a quarter of those that it would otherwise send, so the measured changes exceed that. */
     private static void checkWork(String write, int keyCount, int storedCount, int changeCount) {
         String sql = write.replace("#", formatKeys(2, 2, keyCount)).formatted(storedCount);
-        CommitReport.Statistics alone = measureWork(sql, storedCount, 0);
-        CommitReport.Statistics beside = measureWork(sql, storedCount, changeCount);
+        int stagedCount = sql.contains("staging") ? keyCount : 0;
+        CommitReport.Statistics alone = measureWork(sql, storedCount, stagedCount, 0);
+        CommitReport.Statistics beside = measureWork(sql, storedCount, stagedCount, changeCount);
 
         assertThat(beside.countConflictingUpdates())
                 .as("updates that %s catches up on", sql)
@@ -251,11 +303,12 @@ class CatchUpWorkTest {
                 .isLessThanOrEqualTo(alone.scannedRowCount() + 100);
     }
 
-    /** Commits {@code sql} after the insertion of {@code changeCount} odd keys. */
-    private static CommitReport.Statistics measureWork(String sql, int storedCount, int changeCount) {
+    /** Commits {@code sql} after the insertion of {@code changeCount} odd keys. The table {@code staging} has {@code stagedCount} even ones. */
+    private static CommitReport.Statistics measureWork(String sql, int storedCount, int stagedCount, int changeCount) {
         List<CommitReport> reports = new ArrayList<>();
         Fixture.runScript(sql.hashCode(), storedCount, fixture -> {
             SimulatedClient batch = fixture.createClient("batch");
+            checkCommit(batch.executeWrite("INSERT INTO staging SELECT k FROM " + formatKeys(2, 2, stagedCount)));
             Transaction transaction = batch.runInteractively(sql);
             checkCommit(fixture.createClient("writer")
                     .executeWrite("INSERT INTO events SELECT k, k, 0 FROM "

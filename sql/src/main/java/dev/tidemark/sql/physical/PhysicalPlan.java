@@ -154,6 +154,12 @@ public sealed interface PhysicalPlan {
     /** An aggregate or a top-k, {@code stateful}, which can also advance without state by looking up the groups that have changed. */
     record ResumableGroups(PhysicalPlan stateful, Supplier<GroupLookup> lookup) implements PhysicalPlan {}
 
-    /** {@code keyColumns} are the columns of {@code input} that are the key columns of {@code groups}; empty if it has none. */
-    record GroupLookup(PhysicalPlan input, PhysicalPlan groups, List<Integer> keyColumns) {}
+    /**
+     * What an aggregate or a top-k needs to advance without state.
+     *
+     * @param keyedInput the same rows as {@code input}, by the keys of the stateful operator. It is absent unless it is linear.
+     * @param keyColumns the columns of {@code input} that are the key columns of {@code groups}; empty if it has none
+     */
+    record GroupLookup(
+            PhysicalPlan input, @Nullable PhysicalPlan keyedInput, PhysicalPlan groups, List<Integer> keyColumns) {}
 }

@@ -104,12 +104,14 @@ public final class PhysicalPlanner {
                         .map(branch -> planLoad(branch, keyColumns, constant))
                         .toList());
             case Plan.Join join -> planJoin(join, keyColumns, constant);
-            case Plan.Aggregate aggregate -> makeResumable(plan, planAggregate(aggregate, keyColumns, input));
+            case Plan.Aggregate aggregate ->
+                makeResumable(plan, keyColumns, planAggregate(aggregate, keyColumns, input));
             case Plan.TopK topK when topK.isSort() -> new PhysicalPlan.Sort(input.get(), topK.order());
             case Plan.TopK topK ->
                 PlanRewrites.pushTopKToScan(topK) instanceof Plan pushed
                         ? planRewrite(plan, pushed, keyColumns, constant)
-                        : makeResumable(plan, new TopKPlanner(this, catalog, topK).planLoad(keyColumns, input));
+                        : makeResumable(
+                                plan, keyColumns, new TopKPlanner(this, catalog, topK).planLoad(keyColumns, input));
             case Plan.ViewScan scan -> {
                 ViewFragment fragment = catalog.getFragment(scan.fragmentId());
                 PhysicalPlan read = new PhysicalPlan.ViewRead(
@@ -118,7 +120,7 @@ public final class PhysicalPlanner {
                         ViewReads.readsInputs(scan, keyColumns, catalog)
                                 ? planLoad(ViewReads.createAdditiveRows(fragment, scan.rows()), keyColumns)
                                 : null);
-                yield fragment.layout() == null ? read : makeResumable(plan, read);
+                yield fragment.layout() == null ? read : makeResumable(plan, keyColumns, read);
             }
         };
     }
@@ -149,11 +151,15 @@ public final class PhysicalPlanner {
                 : rows;
     }
 
-    private PhysicalPlan makeResumable(Plan grouping, PhysicalPlan stateful) {
+    private PhysicalPlan makeResumable(Plan grouping, List<Integer> loadColumns, PhysicalPlan stateful) {
         return new PhysicalPlan.ResumableGroups(stateful, () -> {
             List<Integer> keyColumns = analysis.findKeyColumns(grouping, PlanAnalysis.listColumns(grouping), false);
+            Plan input = Plans.getInputs(grouping).getFirst();
+            boolean isKeyed =
+                    !loadColumns.isEmpty() && !(grouping instanceof Plan.ViewScan) && PlanAnalysis.isLinear(input);
             return new PhysicalPlan.GroupLookup(
-                    planLoad(Plans.getInputs(grouping).getFirst(), List.of()),
+                    planLoad(input, List.of()),
+                    isKeyed ? planLoad(input, mapToInput(grouping, loadColumns)) : null,
                     planLoad(grouping, keyColumns),
                     mapToInput(grouping, keyColumns));
         });
