@@ -72,6 +72,7 @@ final class ChangeSubscriptions implements AutoCloseable {
     private boolean isIndexable(ReadSpec spec) {
         return KeyCondition.countKeys(spec.condition()) <= limits.getMaxSentKeyCount()
                 && !(spec.condition() instanceof KeyCondition.Hashed)
+                && !spec.isTruncated()
                 && (spec.reduction() == null || spec.reduction() instanceof ReadSpec.Accumulate);
     }
 

@@ -7,7 +7,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -82,24 +81,32 @@ final class StagedCommits {
 
     /** Returns whether a commit after {@code afterTimestamp} may have changed a row of {@code table} that satisfies {@code condition}. */
     boolean mayHaveChangedRows(TableDefinition table, KeyCondition condition, long afterTimestamp) {
+        if (!containsCommit(table.id(), afterTimestamp, _ -> true)) {
+            return false;
+        }
+        HashCodeProbe probe = HashCodeProbe.create(condition);
         return containsCommit(
                 table.id(),
                 afterTimestamp,
-                commit -> commit.bounds.mayOverlap(condition, table.primaryKey())
+                commit -> (probe == null || mayHaveHashCode(commit, condition.getColumns(), probe))
+                        && commit.bounds.mayOverlap(condition, table.primaryKey())
                         && !ChangedKeys.excludesCondition(commit.keys, table.id(), condition));
     }
 
     /** The same for a row whose key has one of the first {@code count} of {@code hashCodes}. Null {@code columns} mean the primary key. */
     boolean mayHaveChangedKeys(
             int tableId, @Nullable List<Integer> columns, int[] hashCodes, int count, long afterTimestamp) {
-        return containsCommit(tableId, afterTimestamp, commit -> {
-            for (ChangedKeys keys : commit.keys) {
-                if (columns == null ? keys.isPrimaryKey() : keys.columns().equals(columns)) {
-                    return Arrays.stream(hashCodes, 0, count).anyMatch(keys.hashes()::mayContainHashCode);
-                }
+        HashCodeProbe probe = new HashCodeProbe(hashCodes, count);
+        return containsCommit(tableId, afterTimestamp, commit -> mayHaveHashCode(commit, columns, probe));
+    }
+
+    private static boolean mayHaveHashCode(Commit commit, @Nullable List<Integer> columns, HashCodeProbe probe) {
+        for (ChangedKeys keys : commit.keys) {
+            if (columns == null ? keys.isPrimaryKey() : keys.columns().equals(columns)) {
+                return probe.intersects(keys.hashes());
             }
-            return true;
-        });
+        }
+        return true;
     }
 
     /** Returns the size of the bounds and hashes that it holds. */

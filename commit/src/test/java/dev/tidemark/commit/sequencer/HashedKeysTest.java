@@ -89,6 +89,40 @@ class HashedKeysTest {
                 .isTrue();
     }
 
+    /** The sizes vary, so that either set is searched or passed over. At most one key is common. */
+    @Test
+    void largeReadConflictsWithStagedCommitsExactlyIfTheyShareAKey() {
+        for (int seed = 0; seed < 200; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            StagedCommits commits = new StagedCommits(1 << 20, (_, _) -> {});
+            long[] stagedKeys = random.longs(1 + random.nextInt(1 << random.nextInt(13)), 0, Long.MAX_VALUE)
+                    .toArray();
+            commits.addCommit(
+                    TABLE.id(), 1, createBounds(0, Long.MAX_VALUE), listChangedKeys(LongStream.of(stagedKeys)));
+            commits.addCommit(
+                    TABLE.id(),
+                    2,
+                    createBounds(0, Long.MAX_VALUE),
+                    listChangedKeys(random.longs(100, 0, Long.MAX_VALUE)));
+            boolean sharesKey = random.nextBoolean();
+            KeyCondition.Equal read = createEqual(
+                    PRIMARY_KEY,
+                    LongStream.concat(
+                            random.longs(1 << random.nextInt(10), 0, Long.MAX_VALUE),
+                            sharesKey
+                                    ? LongStream.of(stagedKeys[random.nextInt(stagedKeys.length)])
+                                    : LongStream.empty()));
+            int[] hashCodes = read.keys().stream().mapToInt(Bytes::hashCode).toArray();
+
+            assertThat(List.of(
+                            commits.mayHaveChangedRows(TABLE, read, 0),
+                            commits.mayHaveChangedRows(TABLE, hashKeys(read), 0),
+                            commits.mayHaveChangedKeys(TABLE.id(), null, hashCodes, hashCodes.length, 0)))
+                    .as("seed %d", seed)
+                    .containsOnly(sharesKey);
+        }
+    }
+
     @Test
     void commitThatLosesItsHashesKeepsItsBounds() {
         StagedCommits commits = new StagedCommits(1_000, (_, _) -> {});

@@ -1,8 +1,9 @@
 package dev.tidemark.dataflow.operator;
 
+import dev.tidemark.core.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.tidemark.core.Row;
+
 /** Chooses the rows whose changes an operator returns after {@link Operator#resumeByKeys}. Any thread may call it, except during an advance. */
 interface KeyTracker {
     /** For an operator that tracks all rows already. */

@@ -1,13 +1,14 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.List;
 import com.google.common.base.Verify;
-import dev.tidemark.dataflow.source.KeyHashes;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.Row;
+import dev.tidemark.dataflow.source.KeyHashes;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The trackers of the right inputs of the joins within one resumed operator. Other executions of the same nodes compute its rows, and
  * report here every key that those joins read. Once it is filled, any thread may use it.
@@ -31,8 +32,8 @@ final class LookupTrackers {
         }
 
         /** Returns false if all rows are tracked, or there have been more keys than a read set can tell apart. */
-boolean isSelective() {
-return tracker != NONE && keyCount.get() <= KeyHashes.MAX_COUNT;
+        boolean isSelective() {
+            return tracker != NONE && keyCount.get() <= KeyHashes.MAX_COUNT;
         }
     }
 

@@ -1,13 +1,14 @@
 package dev.tidemark.dataflow.operator;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.core.Update;
-import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ForwardingSource;
+import dev.tidemark.dataflow.source.ReadSpec;
+import dev.tidemark.dataflow.source.UpdateCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Lets an attempt to load a join give up once its driving scan, which is its first read, proves large. Not thread-safe. */
 final class TruncatingSource extends ForwardingSource {
     private final DataSource source;
