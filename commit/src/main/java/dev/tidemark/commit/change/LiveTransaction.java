@@ -36,6 +36,7 @@ public final class LiveTransaction implements AutoCloseable {
     private final KeyChecker keys;
     private final ReferenceSchedule references;
     private final StreamedQueries streamedQueries;
+    private final CatchUpPasses passes;
 
     private Catalog catalog;
     private long timestamp;
@@ -49,9 +50,6 @@ public final class LiveTransaction implements AutoCloseable {
     private boolean complete;
     /** Present once catch-ups skip the unchanged keys. {@link #overlay} is then empty until {@link #restartPass}. */
     private @Nullable PartialCatchUp partialCatchUp;
-
-    /** Present during a catch-up, and between those of a complete transaction whose statements all succeed. */
-    private @Nullable AffectedStatements affectedStatements;
 
     /**
      * Starts without statements.
@@ -72,13 +70,14 @@ public final class LiveTransaction implements AutoCloseable {
         overlay = new Overlay(host.getDataflowLimits().memory());
         keys = new KeyChecker(source, this::getCatalog);
         references = new ReferenceSchedule(statements, host.getDataflowLimits());
+        passes = new CatchUpPasses(this, host, source, router, references);
     }
 
     public void add(LiveStatement statement) {
         if (partialCatchUp != null) {
             restartPass();
         }
-        discardCatchUpState();
+        passes.discardState();
         if (statement.readsOverlay()) {
             probeKeysBefore(statements.size());
         }
@@ -250,7 +249,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Adds a ROLLBACK TO SAVEPOINT that undoes the statements from {@code startIndex} on. All must have been hydrated. It does not wait. */
     public void undoStatements(int startIndex) {
-        discardCatchUpState();
+        passes.discardState();
         List<LiveStatement> undone = statements.subList(startIndex, statements.size());
         router.retractStatements(undone);
         // A new pass probes keys, so it is left to the next evaluation.
@@ -289,7 +288,12 @@ public final class LiveTransaction implements AutoCloseable {
         long previousTimestamp = timestamp;
         timestamp = newTimestamp;
         if (!isSmall()) {
-            advanceStatements(previousTimestamp, failedIndex);
+            if (partialCatchUp == null) {
+                rewindStatements();
+            }
+            succeededCount = 0;
+            error = null;
+            passes.runPass(partialCatchUp, previousTimestamp, failedIndex, complete);
         } else if (updateCount > 0) {
             source.startReevaluation();
             resetReaders();
@@ -375,7 +379,7 @@ public final class LiveTransaction implements AutoCloseable {
 
     /** Removes all but the first {@code statementCount} statements. */
     public void truncateStatements(int statementCount) {
-        discardCatchUpState();
+        passes.discardState();
         List<LiveStatement> removed = statements.subList(statementCount, statements.size());
         router.removeStatements(removed);
         boolean hadChanges =
@@ -470,7 +474,7 @@ public final class LiveTransaction implements AutoCloseable {
     public void close() {
         statements.forEach(LiveStatement::close);
         streamedQueries.close();
-        discardCatchUpState();
+        passes.discardState();
         router.closeSpilledWrites();
     }
 
@@ -493,7 +497,7 @@ public final class LiveTransaction implements AutoCloseable {
                 && statements.subList(0, succeededCount).stream().allMatch(LiveStatement::isQuery);
     }
 
-    private void finishStatement(LiveStatement statement) {
+    void finishStatement(LiveStatement statement) {
         statement.deriveCascades(timestamp, host);
         error = statement.resolveChanges(catalog);
         checkStatement(statement, statement.getChanges(), overlay);
@@ -503,7 +507,7 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     /** Makes the last statement that has succeeded fail if it ends a transaction with a deferred violation. {@code tables} include its changes. */
-    private void checkTransactionEnd(Supplier<DataSource> tables) {
+    void checkTransactionEnd(Supplier<DataSource> tables) {
         if (error == null && references.needsFinalCheck(succeededCount - 1)) {
             error = references.checkTransaction(succeededCount - 1, tables.get(), timestamp);
             succeededCount -= error == null ? 0 : 1;
@@ -554,17 +558,8 @@ public final class LiveTransaction implements AutoCloseable {
     }
 
     private void restartPass() {
-        discardCatchUpState();
+        passes.discardState();
         rewindStatements();
-    }
-
-    /** Discards what only successive catch-ups of the same evaluations can share. */
-    private void discardCatchUpState() {
-        references.discardRetainedChecks();
-        if (affectedStatements != null) {
-            affectedStatements.close();
-            affectedStatements = null;
-        }
     }
 
     private void rewindStatements() {
@@ -576,53 +571,6 @@ public final class LiveTransaction implements AutoCloseable {
         error = null;
     }
 
-    /** {@code failedIndex} is that of the first statement that had not succeeded at {@code previousTimestamp}, or the number of statements. */
-    private void advanceStatements(long previousTimestamp, int failedIndex) {
-
-        AffectedStatements affected =
-                affectedStatements == null ? new AffectedStatements(statements, router, host) : affectedStatements;
-        affectedStatements = affected;
-        PartialCatchUp partial = partialCatchUp;
-        references.startCatchUp(previousTimestamp);
-        DataSource changes = affected.startCatchUp(previousTimestamp, timestamp);
-        // A statement that has failed is checked again, even without changes.
-        affected.markAdvanced(failedIndex);
-        source.runWithChanges(
-                changes,
-                partial == null
-                        ? () -> advanceDataflows(affected, previousTimestamp)
-                        : () -> advancePartially(partial, affected, previousTimestamp));
-        if (!complete || Math.min(failedIndex, succeededCount) < statements.size()) {
-            discardCatchUpState();
-        }
-    }
-
-    /**
-     * Feeds every hydrated dataflow the new updates, and the changes in the change sets of the statements before it. The
-     * dataflows after a statement that fails now are left behind, so the caller must treat that failure as final.
-     */
-    private void advanceDataflows(AffectedStatements affected, long previousTimestamp) {
-        Overlay previousOverlay = new Overlay(host.getDataflowLimits().memory());
-        rewindStatements();
-        while (error == null
-                && succeededCount < statements.size()
-                && statements.get(succeededCount).isHydrated()) {
-            LiveStatement statement = statements.get(succeededCount);
-            host.getCancellation().throwIfCancelled();
-            List<TableChanges> previousChanges = statement.getVisibleChanges();
-            int index = succeededCount;
-            statement.setSource(createSource(router.addSpilledRows(source, succeededCount), previousOverlay));
-            if (affected.isAffected(index)) {
-                affected.markAdvanced(index);
-                statement.advanceTimestamp(previousTimestamp, timestamp, affected);
-            }
-            finishStatement(statement);
-            previousOverlay.applyStatement(index, statement, previousChanges);
-            checkTransactionEnd(() -> createSource(source, previousOverlay));
-        }
-        previousOverlay.releaseMemory();
-    }
-
     private void startPartialCatchUp() {
         rewindStatements();
         partialCatchUp = new PartialCatchUp(statements, timestamp, host, this::getCatalog, this::defersProbe);
@@ -630,34 +578,17 @@ public final class LiveTransaction implements AutoCloseable {
         keys.prefetchKeysOfFailedWrites(statements);
     }
 
-    /** As {@link #advanceDataflows}, but it resolves and checks only the keys that have changed, and the statements that have some. */
-    private void advancePartially(PartialCatchUp partial, AffectedStatements affected, long previousTimestamp) {
-        succeededCount = 0;
-        error = null;
-        try (PartialPass pass = partial.startPass(previousTimestamp, timestamp)) {
-            partial.markCommittedKeys(pass, previousTimestamp, timestamp);
-            while (error == null && succeededCount < statements.size()) {
-                int index = succeededCount;
-                LiveStatement statement = statements.get(index);
-                if (affected.isAffected(index)
-                        || pass.hasChangedKeys()
-                        || statement.hasReceivedError()
-                        || references.checksEarlierStatements(index)) {
-                    affected.markAdvanced(index);
-                    PartialCatchUp.Resolution resolution = partial.advanceStatement(
-                            pass, index, router.addSpilledRows(source, index), timestamp, affected);
-                    error = resolution.error();
-                    checkStatement(statement, resolution.changes(), pass.getOverlay());
-                }
-                if (error == null) {
-                    pass.applyUpTo(++succeededCount);
-                    checkTransactionEnd(() -> pass.createSource(source));
-                }
-            }
+    /** Checks the next statement unless it has no {@code resolution}, because nothing has changed for it. Returns whether it succeeds. */
+    boolean finishPartially(PartialCatchUp.@Nullable Resolution resolution, Overlay earlier) {
+        if (resolution != null) {
+            error = resolution.error();
+            checkStatement(statements.get(succeededCount), resolution.changes(), earlier);
         }
+        succeededCount += error == null ? 1 : 0;
+        return error == null;
     }
 
-    private DataSource createSource(DataSource base, Overlay previous) {
+    DataSource createSource(DataSource base, Overlay previous) {
         return new OverlaySource(base, catalog, timestamp, overlay, previous);
     }
 }
