@@ -76,6 +76,7 @@ public final class BackgroundPools implements AutoCloseable {
     private volatile boolean hasForegroundLoad;
     private volatile long expeditedFlushEndNanos = System.nanoTime();
     private volatile long maxSmallRangeBytes = 512 << 10;
+    private volatile boolean retainsSortedChunks = true;
     private volatile long memtableLimitBytes = MIN_MEMTABLE_BYTES;
 
     public BackgroundPools(int processorCount, long memoryBytes, MemoryPool statementMemory, Volume volume) {
@@ -145,6 +146,15 @@ public final class BackgroundPools implements AutoCloseable {
     /** Sets the size of the rows of one partition up to which a range deletion changes the memtables of indexes and aggregates, and adds no layer. */
     public void setMaxSmallRangeBytes(long byteCount) {
         maxSmallRangeBytes = byteCount;
+    }
+
+    /** Sets whether a small stage keeps its chunks when a validation or a checkpoint sorts them, so that its commit adds no layer. */
+    public void setRetainsSortedChunks(boolean retainsChunks) {
+        retainsSortedChunks = retainsChunks;
+    }
+
+    boolean retainsSortedChunks() {
+        return retainsSortedChunks;
     }
 
     long getMaxSmallRangeBytes() {

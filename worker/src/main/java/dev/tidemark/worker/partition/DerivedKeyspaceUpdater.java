@@ -3,18 +3,23 @@ package dev.tidemark.worker.partition;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.worker.store.Coverage;
+import dev.tidemark.worker.store.Cursor;
+import dev.tidemark.worker.store.DeltaLayer;
+import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeDeletion;
 import dev.tidemark.worker.store.Run;
 import dev.tidemark.worker.table.DeltaBatch;
 import dev.tidemark.worker.table.DerivationBudget;
 import dev.tidemark.worker.table.DerivedKeyspace;
 import dev.tidemark.worker.table.DerivedKeyspaceBuilder;
+import dev.tidemark.worker.table.LocalAggregate;
 import dev.tidemark.worker.table.SecondaryIndex;
 import dev.tidemark.worker.table.StoredTable;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,9 @@ final class DerivedKeyspaceUpdater {
 
     /** Each failed attempt halves the budgets of the same transaction, up to this, which bounds the work that is wasted. */
     private static final int MAX_BUDGET_DIVISOR = 128;
+
+    /** Adding this many groups to a memtable takes about a millisecond, which is less than flushing and merging two further layers. */
+    private static final int MAX_ADDED_GROUP_COUNT = 4096;
 
     private final ReplicaTasks tasks;
 
@@ -82,19 +90,21 @@ final class DerivedKeyspaceUpdater {
             applyChanges(table, targets, List.copyOf(changes.values()), deletion.timestamp());
             return false;
         }
+        boolean hasSealed = false;
         for (DerivedKeyspace derived : targets) {
             if (derived instanceof SecondaryIndex
                     && !derived.getKeyspace().getCoverage().isDeferred()) {
                 derived.getKeyspace().addDeletion(deletion.withTest(RangeDeletion.Test.LOOK_UP));
                 startDeletionPass(table, derived, deletion);
+                hasSealed = true;
             } else {
                 List<Run> runs = prepared instanceof StagedRange.PreparedBatches(List<DeltaBatch> batches)
                         ? DeltaBatch.collectRuns(batches, derived.getId())
                         : null;
-                commitRuns(table, derived, runs, deletion.timestamp());
+                hasSealed |= commitRuns(table, derived, runs, deletion.timestamp());
             }
         }
-        return !targets.isEmpty();
+        return hasSealed;
     }
 
     /** Starts the passes that a checkpoint lists as unfinished. */
@@ -113,13 +123,34 @@ final class DerivedKeyspaceUpdater {
                 () -> createBuilder(table, index).finishDeletion(deletion));
     }
 
-    /** Defers the change if {@code runs} is null. */
-    private void commitRuns(StoredTable table, DerivedKeyspace derived, @Nullable List<Run> runs, long timestamp) {
+    /** Defers the change if {@code runs} is null. Returns whether it has added a layer. */
+    private boolean commitRuns(StoredTable table, DerivedKeyspace derived, @Nullable List<Run> runs, long timestamp) {
         if (runs == null || derived.getKeyspace().getCoverage().isDeferred()) {
             deferChanges(table, derived, timestamp);
-        } else {
-            derived.getKeyspace().commitDeltas(runs, timestamp);
+            return false;
         }
+        if (derived instanceof LocalAggregate && tryAddGroups(derived.getKeyspace(), runs, timestamp)) {
+            return false;
+        }
+        derived.getKeyspace().commitDeltas(runs, timestamp);
+        return true;
+    }
+
+    /** Adds the deltas in {@code runs} to the memtable of {@code aggregate} if they are few. Most large changes have few groups. */
+    private boolean tryAddGroups(Keyspace aggregate, List<Run> runs, long timestamp) {
+        DeltaLayer deltas = new DeltaLayer(runs, aggregate.getOptions(), timestamp);
+        long byteCount = deltas.getByteCount() + deltas.getEntryCount() * DerivedKeyspace.ENTRY_OVERHEAD_BYTES;
+        if (deltas.getEntryCount() > MAX_ADDED_GROUP_COUNT
+                || byteCount > (tasks.pools().getMemtableLimitBytes() - entryBytes) / 2
+                || !runs.stream().allMatch(Run::isOnHeap)) {
+            return false;
+        }
+        Cursor groups = deltas.openDeltaCursor();
+        for (boolean found = groups.seek(new byte[0]); found; found = groups.next()) {
+            aggregate.add(groups.copyKey(), timestamp, Objects.requireNonNull(groups.copyValue()));
+        }
+        entryBytes += byteCount;
+        return true;
     }
 
     /** Starts the budget of the next entry, and returns the bytes that were added to memtables since the last call. */

@@ -39,6 +39,12 @@ final class StagedTable {
     private final List<CompletableFuture<DeltaBatch>> batches = new ArrayList<>();
     private final List<Bytes> pendingChunks = new ArrayList<>();
     private final List<ReferencedRows> pendingReferences = new ArrayList<>();
+
+    /** The chunks of all {@link #batches}, while {@link #retainsAllChunks}. They count as unsorted memory. */
+    private final List<Bytes> retainedChunks = new ArrayList<>();
+
+    private long retainedBytes;
+    private boolean retainsAllChunks;
     private StoredTable table;
     private long pendingBytes;
     private long referencedBytes;
@@ -54,6 +60,7 @@ final class StagedTable {
         this.hasChecksumMismatch = hasChecksumMismatch;
         this.tasks = tasks;
         this.table = table;
+        this.retainsAllChunks = restoredBatches.isEmpty() && tasks.pools().retainsSortedChunks();
         restoredBatches.forEach(batch -> batches.add(CompletableFuture.completedFuture(batch)));
     }
 
@@ -93,9 +100,16 @@ final class StagedTable {
                 .thenApply(_ -> captured.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Removes and returns all chunks if they are small, have at most {@code maxBytes} and none has been sorted, and otherwise returns null. */
+    /** Returns all chunks and discards the batches, if the chunks are small, still in memory and have at most {@code maxBytes}. Otherwise it returns null. */
     synchronized @Nullable List<Bytes> takeSmallChunks(long maxBytes) {
-        return pendingBytes + referencedBytes <= maxBytes && tryKeepUnsorted() ? takePendingChunks() : null;
+        if (retainedBytes + pendingBytes + referencedBytes > maxBytes || !tryKeepUnsorted()) {
+            return null;
+        }
+        List<Bytes> chunks = new ArrayList<>(retainedChunks);
+        chunks.addAll(pendingChunks);
+        drop();
+        batches.clear();
+        return chunks;
     }
 
     /**
@@ -111,6 +125,7 @@ final class StagedTable {
     List<DeltaBatch> takeBatches() {
         synchronized (this) {
             closed = true;
+            discardRetainedChunks();
         }
         tasks.pools().expediteSorts();
         return captureBatches().join();
@@ -125,7 +140,27 @@ final class StagedTable {
     /** Frees the unsorted chunks of a replica that is closing. Its files remain. */
     synchronized void discardPendingChunks() {
         takePendingChunks();
+        discardRetainedChunks();
         takePendingReferences().forEach(ReferencedRows::close);
+    }
+
+    /** Keeps {@code chunks}, which are about to be sorted, while the commit can still apply all chunks to the memtables. */
+    private void retainChunks(List<Bytes> chunks, long byteCount) {
+        if (!retainsAllChunks) {
+            return;
+        }
+        retainedChunks.addAll(chunks);
+        retainedBytes += byteCount;
+        if (!tasks.pools().addUnsortedBytes(byteCount) || retainedBytes > MAX_UNSORTED_COMMIT_BYTES) {
+            discardRetainedChunks();
+        }
+    }
+
+    private void discardRetainedChunks() {
+        tasks.pools().addUnsortedBytes(-retainedBytes);
+        retainedChunks.clear();
+        retainedBytes = 0;
+        retainsAllChunks = false;
     }
 
     private void sortIfFull(int batchBytes) {
@@ -156,8 +191,8 @@ final class StagedTable {
 
     /** Returns whether the commit can apply all chunks to the memtables. It derives the referenced ones for that, on the calling thread. */
     private boolean tryKeepUnsorted() {
-        if (!batches.isEmpty()
-                || pendingBytes + referencedBytes > MAX_UNSORTED_COMMIT_BYTES
+        if (!(batches.isEmpty() || retainsAllChunks)
+                || retainedBytes + pendingBytes + referencedBytes > MAX_UNSORTED_COMMIT_BYTES
                 || (referencedBytes > 0 && tasks.pools().hasExcessUnsortedBytes())
                 || !pendingReferences.stream().allMatch(ReferencedRows::hasAccessPath)) {
             return false;
@@ -213,6 +248,11 @@ final class StagedTable {
         tasks.pools().addQueuedChunkBytes(batchBytes);
         List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
+        if (references.isEmpty()) {
+            retainChunks(chunks, batchBytes);
+        } else {
+            discardRetainedChunks();
+        }
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
                 pool, () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
         batch.whenComplete((_, _) -> {

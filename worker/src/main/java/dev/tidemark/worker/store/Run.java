@@ -94,7 +94,7 @@ public final class Run {
         this.contents = contents;
         long trailerOffset = contents.getByteCount() - TRAILER_BYTES;
         checkIntegrity(trailerOffset >= 0, "the file is shorter than its trailer");
-        long indexOffset = contents.getLong(trailerOffset);
+        long indexOffset = contents.getLong(trailerOffset, false);
         checkIntegrity(
                 indexOffset >= Math.max(0, contents.getByteCount() - Integer.MAX_VALUE) && indexOffset <= trailerOffset,
                 "the metadata offset is out of range");
@@ -188,6 +188,11 @@ public final class Run {
 
     public long getByteCount() {
         return contents.getByteCount();
+    }
+
+    /** Returns whether reading it can neither wait for the disk nor find damage. */
+    public boolean isOnHeap() {
+        return contents instanceof RunContents.Heap;
     }
 
     public Summary getSummary() {

@@ -19,7 +19,8 @@ import java.util.function.BooleanSupplier;
 sealed interface RunContents {
     long getByteCount();
 
-    long getLong(long offset);
+    /** See {@link #copyBytes} for {@code isScan}. */
+    long getLong(long offset, boolean isScan);
 
     /** Copies {@code length} bytes to the start of {@code target}. {@code isScan} predicts that the next bytes follow. */
     void copyBytes(long offset, byte[] target, int length, boolean isScan);
@@ -48,7 +49,7 @@ sealed interface RunContents {
         }
 
         @Override
-        public long getLong(long offset) {
+        public long getLong(long offset, boolean isScan) {
             return (long) LONGS.get(array, (int) offset);
         }
 
@@ -127,8 +128,8 @@ sealed interface RunContents {
         }
 
         @Override
-        public long getLong(long offset) {
-            return segment.get(LONG, offset);
+        public long getLong(long offset, boolean isScan) {
+            return (isScan ? scanSegment : segment).get(LONG, offset);
         }
 
         @Override

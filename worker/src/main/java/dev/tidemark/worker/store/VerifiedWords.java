@@ -26,14 +26,15 @@ final class VerifiedWords {
         this.wordCount = wordCount;
         checksums = new int[contents instanceof RunContents.Heap ? 0 : Math.ceilDiv(wordCount, GROUP_WORD_COUNT)];
         for (int group = 0; group < checksums.length; group++) {
-            checksums[group] = computeChecksum(group);
+            // Without read-ahead, a start after a reboot would wait for the disk once for each page.
+            checksums[group] = computeChecksum(group, true);
         }
     }
 
     /** Throws {@link CorruptDataException} if the word has changed. */
     long getWord(int index) {
         try {
-            long word = getUnverifiedWord(index);
+            long word = getUnverifiedWord(index, false);
             verifyRange(index, index + 1);
             return word;
         } catch (InternalError fault) {
@@ -46,7 +47,7 @@ final class VerifiedWords {
         try {
             int count = 0;
             for (int index = startIndex; index < endIndex; index += stride) {
-                count += Long.compareUnsigned(getUnverifiedWord(index), bound) >>> (Integer.SIZE - 1);
+                count += Long.compareUnsigned(getUnverifiedWord(index, false), bound) >>> (Integer.SIZE - 1);
             }
             verifyRange(startIndex, endIndex);
             return count;
@@ -56,25 +57,25 @@ final class VerifiedWords {
     }
 
     /** The caller must call {@link #verifyRange} before it relies on the word. */
-    private long getUnverifiedWord(int index) {
-        return contents.getLong(offset + (long) index * Long.BYTES);
+    private long getUnverifiedWord(int index, boolean isScan) {
+        return contents.getLong(offset + (long) index * Long.BYTES, isScan);
     }
 
     private void verifyRange(int startIndex, int endIndex) {
         int endGroup = Math.min(checksums.length, Math.ceilDiv(endIndex, GROUP_WORD_COUNT));
         for (int group = startIndex / GROUP_WORD_COUNT; group < endGroup; group++) {
-            if (computeChecksum(group) != checksums[group]) {
+            if (computeChecksum(group, false) != checksums[group]) {
                 MappingFaults.throwPendingError();
                 throw new CorruptDataException(file, "its metadata has changed since it was opened");
             }
         }
     }
 
-    private int computeChecksum(int group) {
+    private int computeChecksum(int group, boolean isScan) {
         long hash = MULTIPLIER;
         int endIndex = Math.min(wordCount, (group + 1) * GROUP_WORD_COUNT);
         for (int index = group * GROUP_WORD_COUNT; index < endIndex; index++) {
-            hash = (Long.rotateLeft(hash, Integer.SIZE) ^ getUnverifiedWord(index)) * MULTIPLIER;
+            hash = (Long.rotateLeft(hash, Integer.SIZE) ^ getUnverifiedWord(index, isScan)) * MULTIPLIER;
         }
         return Long.hashCode(hash);
     }

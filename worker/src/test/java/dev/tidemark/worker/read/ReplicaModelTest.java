@@ -154,6 +154,8 @@ class ReplicaModelTest {
             replicas = List.of(first, second);
             // Only the second replica applies small ranges to its memtables.
             first.getPools().setMaxSmallRangeBytes(0);
+            // Only it commits small stages to its memtables after a checkpoint has sorted them.
+            second.getPools().setRetainsSortedChunks(true);
             for (int entry = 0; entry < ENTRY_COUNT; entry++) {
                 if (stagesDeletions && entry > 0 && history.getOpenStageCount() < 2 && random.nextInt(4) == 0) {
                     stageRandomDeletion();

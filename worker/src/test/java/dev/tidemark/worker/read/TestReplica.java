@@ -45,7 +45,10 @@ class TestReplica implements ReplicaLookup, AutoCloseable {
     private CompletableFuture<Void> deletionPassGate = CompletableFuture.completedFuture(null);
     private PartitionReplica replica = PartitionReplica.open(0, directory, pools);
 
-    TestReplica() throws IOException {}
+    /** A test gets the layers of a large stage by sorting a small one, unless it sets {@link BackgroundPools#setRetainsSortedChunks}. */
+    TestReplica() throws IOException {
+        pools.setRetainsSortedChunks(false);
+    }
 
     /** Raises the budget of derived keyspaces from its minimum, so that an index defers no transaction of the tests. */
     void useAllMemory() {

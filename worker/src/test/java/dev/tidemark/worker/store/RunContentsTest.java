@@ -30,7 +30,7 @@ class RunContentsTest {
                             .filter(contents -> contents.segment().isMapped())
                             .count())
                     .isLessThanOrEqualTo(maxMappingCount);
-            assertThat(opened).allMatch(contents -> contents.getLong(100) == 42);
+            assertThat(opened).allMatch(contents -> contents.getLong(100, false) == 42);
         } finally {
             opened.forEach(RunContents::close);
         }
