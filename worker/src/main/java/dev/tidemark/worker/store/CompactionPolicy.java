@@ -12,6 +12,12 @@ final class CompactionPolicy {
     /** The tiers of a large keyspace have up to about this many layers when no merge is due. */
     private static final int NORMAL_LAYER_COUNT = 11;
 
+    /**
+     * An additive keyspace may have this many further layers that await the expiry of their versions. Its reads use a {@link LayerSummary},
+     * and a merge would add the older layers to each version. A checkpoint every 3 s leaves 20 such layers.
+     */
+    private static final int MAX_RETAINED_ADDITIVE_LAYER_COUNT = 24;
+
     /** A layer whose older versions take this many times the size of its newest ones awaits their expiry. */
     private static final int SUPERSEDED_RATIO = 3;
     /** A layer joins a merge if it is at most this many times as large as the newer layers of that merge together. */
@@ -70,7 +76,7 @@ final class CompactionPolicy {
             return stored;
         }
         long entryCount = countEntries(stored);
-        boolean mayAwaitExpiry = stored.size() < NORMAL_LAYER_COUNT;
+        boolean mayAwaitExpiry = stored.size() < getNormalLayerCount(stored, options);
         for (int start = 0, end = 0; start + MIN_MERGE_WIDTH <= stored.size(); start++) {
             end = Math.max(start, end);
             while (end < stored.size()
@@ -111,8 +117,17 @@ final class CompactionPolicy {
     }
 
     /** Returns by how many layers the merges of {@code stored} are behind. */
-    static int countExcessLayers(List<Layer> stored) {
-        return Math.max(0, countWeightedLayers(stored) - NORMAL_LAYER_COUNT);
+    static int countExcessLayers(List<Layer> stored, KeyspaceOptions options) {
+        return Math.max(0, countWeightedLayers(stored) - getNormalLayerCount(stored, options));
+    }
+
+    private static int getNormalLayerCount(List<Layer> stored, KeyspaceOptions options) {
+        long retainedCount = options.kind() instanceof ValueKind.Additive
+                ? stored.stream()
+                        .filter(CompactionPolicy::isMostlyOlderVersions)
+                        .count()
+                : 0;
+        return NORMAL_LAYER_COUNT + (int) Math.min(retainedCount, MAX_RETAINED_ADDITIVE_LAYER_COUNT);
     }
 
     private static int countWeightedLayers(List<Layer> newestFirst) {
@@ -129,8 +144,11 @@ final class CompactionPolicy {
 
     /** Merging such a layer now would rewrite the versions that are dropped as a whole file once {@code since} has passed it. */
     private static boolean isMostlyRetainedVersions(Layer layer, Horizon horizon) {
+        return layer.getMaxTimestamp() > horizon.since() && isMostlyOlderVersions(layer);
+    }
+
+    private static boolean isMostlyOlderVersions(Layer layer) {
         return layer instanceof RunLayer runs
-                && runs.maxTimestamp() > horizon.since()
                 && runs.superseded() instanceof Run superseded
                 && superseded.getByteCount()
                         > Math.max(

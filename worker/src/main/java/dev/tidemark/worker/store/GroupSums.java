@@ -169,10 +169,7 @@ public final class GroupSums {
     /** Returns false without any effect on {@code group} if a sum of {@code entry} is no integer, or overflows. */
     private boolean tryAddIntegers(Group group, Cursor entry) {
         ByteReader reader = new ByteReader(entry.value, entry.valueOffset, entry.valueLength);
-        int sumCount = (int) reader.readUnsigned() - kind.keyWidth();
-        for (int column = 0; column < kind.keyWidth(); column++) {
-            ValueCodec.skipValue(reader);
-        }
+        int sumCount = IntegerSums.skipKeyColumns(reader, kind.keyWidth());
         long[] previousSums = group.integerSums;
         if (previousSums == null) {
             group.encodedKeyColumns = Arrays.copyOfRange(entry.value, entry.valueOffset, reader.getPosition());

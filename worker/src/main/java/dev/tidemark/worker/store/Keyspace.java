@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import java.util.ArrayList;
@@ -221,12 +222,21 @@ public final class Keyspace {
         memtable.put(key, timestamp, value);
     }
 
+    /** Like the other overload, for the contents of two writers. */
+    public void put(ByteWriter key, long timestamp, ByteWriter value) {
+        memtable.put(key.getArray(), key.getLength(), timestamp, value.getArray(), value.getLength());
+    }
+
     /** Adds {@code additiveRow} to the value of {@code key} in an additive keyspace. Apply thread only. */
     public void add(byte[] key, long timestamp, byte[] additiveRow) {
         if (Arrays.equals(key, RESERVED_KEY.getArray())) {
             mayHaveReservedKey = true;
         }
-        Cursor previous = findUnsealedVersion(key);
+        if (deletions.listAll().isEmpty()) {
+            memtable.add(key, timestamp, additiveRow, (ValueKind.Additive) options.kind());
+            return;
+        }
+        Cursor previous = maskVersion(memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null));
         put(key, timestamp, options.kind().addDeltas(previous == null ? null : previous.copyValue(), additiveRow));
     }
 
@@ -235,9 +245,19 @@ public final class Keyspace {
         memtable.prefetchKeys(keys);
     }
 
-    /** Returns a cursor at the newest version of {@code key} in the writable memtable, if any. Apply thread only. */
-    public @Nullable Cursor findUnsealedVersion(byte[] key) {
-        Cursor version = memtable.findVersion(key, Keys.getHash(key, key.length), Long.MAX_VALUE, null);
+    /** Like {@link #put}. Returns a cursor at the previous version of {@code key} in the writable memtable, if any. */
+    public @Nullable Cursor replace(byte[] key, long timestamp, byte @Nullable [] value) {
+        int previous = memtable.put(key, timestamp, value);
+        if (previous == VersionBuffer.NONE) {
+            return null;
+        }
+        Cursor version = new SingleEntryCursor();
+        memtable.loadVersion(previous, version);
+        return maskVersion(version);
+    }
+
+    /** Makes {@code version} of the writable memtable a tombstone if a range deletion has deleted it. */
+    private @Nullable Cursor maskVersion(@Nullable Cursor version) {
         if (version != null
                 && createMask(Long.MAX_VALUE) instanceof DeletionMask mask
                 && mask.isDeleted(memtable, version)) {
@@ -392,7 +412,7 @@ public final class Keyspace {
         return options.isTimeOrdered() || dropped
                 ? 0
                 : Math.max(
-                        CompactionPolicy.countExcessLayers(getStoredLayers()),
+                        CompactionPolicy.countExcessLayers(getStoredLayers(), options),
                         deletions.listUnfinished().size() - 1);
     }
 

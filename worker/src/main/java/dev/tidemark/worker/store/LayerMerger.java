@@ -96,8 +96,7 @@ final class LayerMerger {
         }
 
         void appendEntry(Cursor entry, long timestamp) {
-            if (!newest.endsWithKey(entry)) {
-                newest.append(entry, timestamp);
+            if (newest.tryAppendNewKey(entry, timestamp)) {
                 return;
             }
             if (superseded == null) {

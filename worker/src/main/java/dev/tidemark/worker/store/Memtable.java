@@ -1,5 +1,6 @@
 package dev.tidemark.worker.store;
 
+import dev.tidemark.core.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,19 @@ public final class Memtable implements Layer {
     /** The cache lines of more keys would evict each other. */
     private static final int MAX_PREFETCHED_KEY_COUNT = 2048;
 
+    /** Bounds {@link #scratchSum}, which no budget counts. */
+    private static final int MAX_SCRATCH_ROW_BYTES = 512;
+
     private final VersionBuffer versions;
     private final KeySkipList orderedKeys;
     private final @Nullable VersionHashTable hashTable;
     private final @Nullable PrefixTable prefixTable;
     private volatile boolean hasPrefixScans;
+
+    // Only the writer uses these.
+    private final Cursor previousValue = new SingleEntryCursor();
+    private final ByteWriter scratchSum = new ByteWriter(0);
+    private long writeKeyHash;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchKeys}. */
     @SuppressWarnings("UnusedVariable")
@@ -68,25 +77,71 @@ public final class Memtable implements Layer {
         }
     }
 
-    /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. */
-    void put(byte[] key, long timestamp, byte @Nullable [] value) {
+    /** Adds the newest version of {@code key}; a null {@code value} is a tombstone. Returns the previous version, or {@link VersionBuffer#NONE}. */
+    int put(byte[] key, long timestamp, byte @Nullable [] value) {
+        return value == null
+                ? put(key, key.length, timestamp, Cursor.NO_BYTES, Cursor.TOMBSTONE)
+                : put(key, key.length, timestamp, value, value.length);
+    }
+
+    /** The same for the first bytes of two arrays. */
+    int put(byte[] key, int keyLength, long timestamp, byte[] value, int valueLength) {
+        int previous = findWritePosition(key, keyLength);
+        appendVersion(key, keyLength, timestamp, value, valueLength, previous);
+        return previous;
+    }
+
+    /** Adds the version of {@code key} that is the sum of its previous version, if any, and {@code additiveRow}. */
+    void add(byte[] key, long timestamp, byte[] additiveRow, ValueKind.Additive kind) {
+        int previous = findWritePosition(key, key.length);
+        byte[] sum = additiveRow;
+        if (previous != VersionBuffer.NONE) {
+            versions.loadValue(previous, previousValue);
+            if (!previousValue.isTombstone()
+                    && previousValue.valueLength <= MAX_SCRATCH_ROW_BYTES
+                    && IntegerSums.tryAdd(
+                            previousValue.value,
+                            previousValue.valueOffset,
+                            previousValue.valueLength,
+                            additiveRow,
+                            kind.keyWidth(),
+                            scratchSum)) {
+                int length = scratchSum.getLength() == 0 ? Cursor.TOMBSTONE : scratchSum.getLength();
+                appendVersion(key, key.length, timestamp, scratchSum.getArray(), length, previous);
+                return;
+            }
+            sum = kind.addDeltas(previousValue.copyValue(), additiveRow);
+        }
+        appendVersion(
+                key,
+                key.length,
+                timestamp,
+                sum == null ? Cursor.NO_BYTES : sum,
+                sum == null ? Cursor.TOMBSTONE : sum.length,
+                previous);
+    }
+
+    /** Returns the newest version of the key, or {@link VersionBuffer#NONE}. {@link #appendVersion} of that key may follow. */
+    private int findWritePosition(byte[] key, int keyLength) {
+        if (hashTable == null) {
+            return orderedKeys.findPosition(key, keyLength);
+        }
+        writeKeyHash = Keys.getHash(key, keyLength);
+        return hashTable.findVersion(key, keyLength, writeKeyHash);
+    }
+
+    private void appendVersion(byte[] key, int keyLength, long timestamp, byte[] value, int valueLength, int previous) {
         if (timestamp < maxTimestamp) {
             isOrderedByTime = false;
         }
-        int newKeyIndex = versions.getKeyCount();
+        int version = versions.appendVersion(key, keyLength, timestamp, value, valueLength, previous);
         if (hashTable != null) {
-            long keyHash = Keys.getHash(key, key.length);
-            int previous = hashTable.findVersion(key, keyHash);
-            hashTable.replaceVersion(keyHash, previous, versions.appendVersion(key, timestamp, value, previous));
-        } else {
-            int previous = orderedKeys.findPosition(key, key.length);
-            int version = versions.appendVersion(key, timestamp, value, previous);
-            if (previous == VersionBuffer.NONE) {
-                orderedKeys.insertKey(version);
-            }
+            hashTable.replaceVersion(writeKeyHash, previous, version);
+        } else if (previous == VersionBuffer.NONE) {
+            orderedKeys.insertKey(version);
         }
-        if (prefixTable != null && versions.getKeyCount() > newKeyIndex) {
-            prefixTable.addKey(key, newKeyIndex);
+        if (prefixTable != null && previous == VersionBuffer.NONE) {
+            prefixTable.addKey(key, keyLength, versions.getKeyCount() - 1);
         }
         if (timestamp < minTimestamp) {
             minTimestamp = timestamp;
@@ -196,7 +251,7 @@ public final class Memtable implements Layer {
             Cursor cursor = previousCursor != null ? previousCursor : new OrderedCursor();
             return cursor.seekVersion(key, timestamp) ? cursor : null;
         }
-        int version = versions.findVisibleVersion(hashTable.findVersion(key, keyHash), timestamp);
+        int version = versions.findVisibleVersion(hashTable.findVersion(key, key.length, keyHash), timestamp);
         if (version == VersionBuffer.NONE) {
             return null;
         }
@@ -270,7 +325,13 @@ public final class Memtable implements Layer {
 
         @Override
         public final boolean next() {
-            return moveToVersion(versions.getPreviousVersion(version)) || nextKey();
+            int previous = versions.getPreviousVersion(version);
+            if (previous == VersionBuffer.NONE) {
+                return nextKey();
+            }
+            version = previous;
+            versions.loadValue(version, this);
+            return true;
         }
 
         final boolean moveToVersion(int newVersion) {

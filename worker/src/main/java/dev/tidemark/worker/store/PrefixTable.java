@@ -29,8 +29,8 @@ final class PrefixTable {
     private int prefixCount;
 
     /** Adds the new {@code key}, whose first version is already published. */
-    void addKey(byte[] key, int keyIndex) {
-        int prefixLength = KeyCodec.measurePrefix(key, key.length);
+    void addKey(byte[] key, int keyLength, int keyIndex) {
+        int prefixLength = KeyCodec.measurePrefix(key, keyLength);
         if (prefixLength == 0) {
             return;
         }

@@ -54,9 +54,21 @@ final class RunWriter implements AutoCloseable {
 
     /** Appends the key and value of {@code entry} with {@code timestamp}. */
     void append(Cursor entry, long timestamp) {
+        appendEntry(entry, timestamp, false);
+    }
+
+    /** Like {@link #append}, but returns false instead if the run ends with the key of {@code entry}. */
+    boolean tryAppendNewKey(Cursor entry, long timestamp) {
+        return appendEntry(entry, timestamp, true);
+    }
+
+    private boolean appendEntry(Cursor entry, long timestamp, boolean requiresNewKey) {
         int sharedLength =
                 Keys.findMismatch(previousKey.array, 0, entry.key, 0, Math.min(previousKey.length, entry.keyLength));
         boolean isNewKey = entryCount == 0 || sharedLength < entry.keyLength;
+        if (requiresNewKey && !isNewKey) {
+            return false;
+        }
         if (isNewKey) {
             filter.addKey(entry, sharedLength);
             previousKey.copyFrom(entry);
@@ -79,15 +91,12 @@ final class RunWriter implements AutoCloseable {
         if (++blockEntryCount == MAX_BLOCK_ENTRY_COUNT || buffer.getLength() - blockStart >= BLOCK_BYTES) {
             finishBlock();
         }
+        return true;
     }
 
     /** Counts the last entry, a delta that only retracts its key, as a tombstone. */
     void countRetraction() {
         tombstoneCount++;
-    }
-
-    boolean endsWithKey(Cursor entry) {
-        return entryCount > 0 && previousKey.matchesKey(entry);
     }
 
     /** Completes the run, which the caller owns. */

@@ -6,7 +6,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of a {@link Memtable}, in the order of their arrival. A version is the chunk and the offset of a record that holds its key
@@ -54,9 +53,9 @@ final class VersionBuffer {
     /** The newest version that is no tombstone. Each such version links to the previous one, whatever its key. */
     private final AtomicInteger lastInsertion = new AtomicInteger(NONE);
 
-    /** Adds the version that follows {@code previous}, which is {@link #NONE} for a new key. A null value is a tombstone. */
-    int appendVersion(byte[] key, long timestamp, byte @Nullable [] value, int previous) {
-        int version = allocateRecord(KEY + key.length + (value == null ? 0 : value.length));
+    /** Adds the version that follows {@code previous}, which is {@link #NONE} for a new key. {@code valueLength} may be {@link Cursor#TOMBSTONE}. */
+    int appendVersion(byte[] key, int keyLength, long timestamp, byte[] value, int valueLength, int previous) {
+        int version = allocateRecord(KEY + keyLength + Math.max(0, valueLength));
         byte[] array = getChunk(version);
         int offset = getOffset(version);
         int keyIndex = previous == NONE ? allocateKeyIndex() : getKeyIndex(previous);
@@ -65,11 +64,11 @@ final class VersionBuffer {
         INTS.set(array, offset + PREVIOUS_VERSION, previous);
         INTS.set(array, offset + DISTANT_VERSION, startsSkip ? previous : getField(previous, DISTANT_VERSION));
         INTS.set(array, offset + KEY_INDEX, keyIndex);
-        INTS.set(array, offset + KEY_LENGTH, key.length);
-        INTS.set(array, offset + VALUE_LENGTH, value == null ? Cursor.TOMBSTONE : value.length);
-        System.arraycopy(key, 0, array, offset + KEY, key.length);
-        if (value != null) {
-            System.arraycopy(value, 0, array, offset + KEY + key.length, value.length);
+        INTS.set(array, offset + KEY_LENGTH, keyLength);
+        INTS.set(array, offset + VALUE_LENGTH, valueLength);
+        System.arraycopy(key, 0, array, offset + KEY, keyLength);
+        if (valueLength != Cursor.TOMBSTONE) {
+            System.arraycopy(value, 0, array, offset + KEY + keyLength, valueLength);
             INTS.set(array, offset + PREVIOUS_INSERTION, lastInsertion.getPlain());
             lastInsertion.setRelease(version);
         }
@@ -138,9 +137,16 @@ final class VersionBuffer {
         cursor.key = Keys.ensureCapacity(cursor.key, keyLength);
         System.arraycopy(array, offset + KEY, cursor.key, 0, keyLength);
         cursor.keyLength = keyLength;
+        loadValue(version, cursor);
+    }
+
+    /** Like {@link #loadVersion}, but leaves the key of {@code cursor} as it is. */
+    void loadValue(int version, Cursor cursor) {
+        byte[] array = getChunk(version);
+        int offset = getOffset(version);
         cursor.timestamp = (long) LONGS.get(array, offset + TIMESTAMP);
         cursor.value = array;
-        cursor.valueOffset = offset + KEY + keyLength;
+        cursor.valueOffset = offset + KEY + (int) INTS.get(array, offset + KEY_LENGTH);
         cursor.valueLength = (int) INTS.get(array, offset + VALUE_LENGTH);
     }
 

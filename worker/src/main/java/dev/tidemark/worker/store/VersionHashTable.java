@@ -21,13 +21,12 @@ final class VersionHashTable {
     }
 
     /** Returns the newest version of {@code key}, or {@link VersionBuffer#NONE}. */
-    int findVersion(byte[] key, long keyHash) {
+    int findVersion(byte[] key, int keyLength, long keyHash) {
         long[] array = slots;
         int mask = array.length - 1;
         for (int index = (int) keyHash & mask; ; index = (index + 1) & mask) {
             long slot = (long) SLOTS.getAcquire(array, index);
-            if (slot == 0
-                    || (getHash(slot) == (int) keyHash && versions.compareKey((int) slot, key, key.length) == 0)) {
+            if (slot == 0 || (getHash(slot) == (int) keyHash && versions.compareKey((int) slot, key, keyLength) == 0)) {
                 return (int) slot;
             }
         }

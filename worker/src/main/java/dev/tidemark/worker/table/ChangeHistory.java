@@ -140,7 +140,10 @@ public record ChangeHistory(Keyspace keyspace, StoredTable table) {
         return (long) count;
     }
 
-    void appendChange(byte[] primaryKey, long timestamp, byte[] diffList) {
-        keyspace.put(encodePosition(timestamp, primaryKey), timestamp, diffList);
+    void appendChange(byte[] primaryKey, long timestamp, ByteWriter diffList, ByteWriter scratch) {
+        scratch.reset();
+        scratch.writeFixedLong(timestamp);
+        scratch.writeRaw(primaryKey, 0, primaryKey.length);
+        keyspace.put(scratch, timestamp, diffList);
     }
 }

@@ -5,8 +5,10 @@ import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.ValueCodec;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.RowSelector;
 import dev.tidemark.sql.catalog.TableDefinition;
@@ -123,17 +125,26 @@ public record SecondaryIndex(
     private long collectEntries(List<RowChange> changes, DerivationBudget budget, List<Entry> entries) {
         ByteWriter scratch = new ByteWriter(32);
         long byteCount = 0;
-        InputColumns inputColumns = new InputColumns(definition.collectInputColumns());
+        InputColumns inputColumns = null;
         for (RowChange wholeChange : changes) {
-            if (!(inputColumns.decodeChange(wholeChange) instanceof RowChange change)) {
+            boolean usesEncodings = selector == null
+                    && computedKeys == null
+                    && isShort(wholeChange.oldRow())
+                    && isShort(wholeChange.newRow());
+            RowChange change = wholeChange;
+            if (!usesEncodings) {
+                inputColumns = inputColumns == null ? new InputColumns(definition.collectInputColumns()) : inputColumns;
+                change = inputColumns.decodeChange(wholeChange);
+            }
+            if (change == null) {
                 continue;
             }
             if (computedKeys != null && !budget.allowsRow()) {
                 return BUDGET_EXCEEDED;
             }
             byte[] primaryKey = change.key().getArray();
-            byte[] oldKey = findKey(change.oldRow(), primaryKey, scratch);
-            byte[] newKey = findKey(change.newRow(), primaryKey, scratch);
+            byte[] oldKey = findKey(change.oldRow(), usesEncodings, primaryKey, scratch);
+            byte[] newKey = findKey(change.newRow(), usesEncodings, primaryKey, scratch);
             if (Arrays.equals(oldKey, newKey)) {
                 continue;
             }
@@ -187,7 +198,32 @@ public record SecondaryIndex(
         return true;
     }
 
-    private byte @Nullable [] findKey(@Nullable Row row, byte[] primaryKey, ByteWriter scratch) {
+    /** The key of a longer row is cheaper to derive from values that are shortened first. */
+    private static boolean isShort(@Nullable Row row) {
+        return row == null || row.getEncoded().length <= DerivedKeys.MAX_COLUMN_BYTES;
+    }
+
+    /** Returns the same as {@link #encodeKey(List, Row, byte[], ByteWriter)}, without decoding the row. */
+    private byte[] deriveKey(byte[] encodedRow, byte[] primaryKey, ByteWriter scratch) {
+        scratch.reset();
+        List<Integer> columns = definition.columns();
+        for (int index = 0; index < columns.size(); index++) {
+            ByteReader values = new ByteReader(encodedRow);
+            values.readUnsigned();
+            for (int skippedCount = columns.get(index); skippedCount > 0; skippedCount--) {
+                ValueCodec.skipValue(values);
+            }
+            KeyCodec.writeEncodedValue(scratch, values);
+        }
+        scratch.truncate(DerivedKeys.MAX_COLUMN_BYTES);
+        scratch.writeRaw(primaryKey, 0, primaryKey.length);
+        return scratch.toByteArray();
+    }
+
+    private byte @Nullable [] findKey(@Nullable Row row, boolean usesEncodings, byte[] primaryKey, ByteWriter scratch) {
+        if (row != null && usesEncodings) {
+            return deriveKey(row.getEncoded(), primaryKey, scratch);
+        }
         return row == null || (selector != null && !selector.matchesFilter(row))
                 ? null
                 : computedKeys == null

@@ -258,6 +258,7 @@ public final class StoredTable implements DeltaTarget {
     public boolean applyChanges(List<RowChange> changes, long timestamp) {
         boolean isValid = true;
         ByteWriter diffList = new ByteWriter(128);
+        ByteWriter position = new ByteWriter(32);
         rows.prefetchKeys(Lists.transform(changes, change -> change.key().getArray()));
         for (RowChange change : isAdditive() ? sumByKey(changes) : changes) {
             byte[] key = change.key().getArray();
@@ -268,18 +269,20 @@ public final class StoredTable implements DeltaTarget {
             } else if (!storesRows()) {
                 DiffList.write(diffList, Objects.requireNonNull(newValue), 1);
             } else {
+                // This detects a stale commit where that needs no file access, on the rows that change most often.
+                Cursor previous = rows.replace(key, timestamp, newValue);
                 if (change.oldRow() != null) {
-                    isValid &= mayRetractRow(key, change.oldRow());
+                    isValid &= previous == null
+                            || isSameRow(previous.copyValue(), change.oldRow().getEncoded());
                     DiffList.write(diffList, change.oldRow().getEncoded(), -1);
                 } else if (hasExactChanges()) {
-                    isValid &= mayInsertKey(key);
+                    isValid &= previous == null || previous.isTombstone();
                 }
                 if (newValue != null) {
                     DiffList.write(diffList, newValue, 1);
                 }
-                rows.put(key, timestamp, newValue);
             }
-            history.appendChange(key, timestamp, diffList.toByteArray());
+            history.appendChange(key, timestamp, diffList, position);
         }
         return isValid;
     }
@@ -380,17 +383,6 @@ public final class StoredTable implements DeltaTarget {
                         : retractions.size() == 1 && isSameRow(storedRow, retractions.getFirst()));
     }
 
-    /** Detects a stale commit where that needs no file access, which is on the rows that change most often. */
-    private boolean mayRetractRow(byte[] key, Row oldRow) {
-        Cursor version = rows.findUnsealedVersion(key);
-        return version == null || isSameRow(version.copyValue(), oldRow.getEncoded());
-    }
-
-    private boolean mayInsertKey(byte[] key) {
-        Cursor version = rows.findUnsealedVersion(key);
-        return version == null || version.copyValue() == null;
-    }
-
     private boolean isSameRow(byte @Nullable [] storedRow, byte[] row) {
         return Arrays.equals(storedRow, row)
                 || (storedRow != null && decodeRow(storedRow).equals(decodeRow(row)));
@@ -398,6 +390,10 @@ public final class StoredTable implements DeltaTarget {
 
     private RowChange padChange(RowChange change) {
         int columnCount = definition.columns().size();
+        if ((change.oldRow() == null || change.oldRow().getWidth() == columnCount)
+                && (change.newRow() == null || change.newRow().getWidth() == columnCount)) {
+            return change;
+        }
         return new RowChange(
                 change.key(),
                 change.oldRow() == null ? null : resizeRow(change.oldRow(), columnCount),

@@ -3,6 +3,7 @@ package dev.tidemark.worker.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.KeyCodec;
+import dev.tidemark.core.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,12 +59,23 @@ class CompactionPolicyTest {
                 .isLessThanOrEqualTo(11);
     }
 
+    @Test
+    void retainedSumsOfFrequentCheckpointsAreNotRewritten() {
+        ValueKind sums = new ValueKind.Additive(1);
+
+        assertThat(measureCost(sums, write -> write % 100, 20).amplification()).isLessThan(0.2);
+        assertThat(measureCost(sums, write -> write % 100, FLUSH_COUNT).maxLayerCount())
+                .isLessThanOrEqualTo(35);
+    }
+
     private Cost measureCost(LongUnaryOperator keyOfWrite, int retainedFlushCount) {
+        return measureCost(ValueKind.REPLACING, keyOfWrite, retainedFlushCount);
+    }
+
+    private Cost measureCost(ValueKind kind, LongUnaryOperator keyOfWrite, int retainedFlushCount) {
+        byte[] value = Row.of("x".repeat(35), 1L).getEncoded();
         Keyspace keyspace = new Keyspace(
-                directory,
-                new KeyspaceOptions(ValueKind.REPLACING, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS),
-                List.of(),
-                0);
+                directory, new KeyspaceOptions(kind, true, KeyspaceOptions.Retention.VISIBLE_VERSIONS), List.of(), 0);
         long timestamp = 0;
         long flushedBytes = 0;
         long mergedBytes = 0;
@@ -71,7 +83,7 @@ class CompactionPolicyTest {
         for (int flush = 0; flush < FLUSH_COUNT; flush++) {
             for (int write = 0; write < WRITES_PER_FLUSH; write++) {
                 timestamp++;
-                keyspace.put(KeyCodec.encode(keyOfWrite.applyAsLong(timestamp)).getArray(), timestamp, new byte[40]);
+                keyspace.put(KeyCodec.encode(keyOfWrite.applyAsLong(timestamp)).getArray(), timestamp, value);
             }
             Horizon horizon = new Horizon(Math.max(0, timestamp - (long) retainedFlushCount * WRITES_PER_FLUSH), 0, 0);
             flushedBytes += keyspace.flushMemtable(
