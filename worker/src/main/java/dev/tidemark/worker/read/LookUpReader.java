@@ -11,6 +11,7 @@ import dev.tidemark.worker.store.Cursor;
 import dev.tidemark.worker.store.GroupSums;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RangeScan;
+import dev.tidemark.worker.store.ReadCounter;
 import dev.tidemark.worker.store.ScanPrefix;
 import dev.tidemark.worker.store.Snapshot;
 import dev.tidemark.worker.table.DeltaTarget;
@@ -41,6 +42,9 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
     /** The groups of an accumulation over the partitions so far. */
     private @Nullable GroupSums groups;
 
+    /** That of the first partition, which counts the groups of all. */
+    private @Nullable ReadCounter groupReadCounter;
+
     private @Nullable KeyRange range;
     private @Nullable ScanPrefix prefix;
     private int visitCount;
@@ -64,6 +68,11 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
             return LookUpResult.DECLINED;
         }
         if (groups != null) {
+            if (!groups.tryFinish()) {
+                return LookUpResult.DECLINED;
+            }
+            scannedRowCount = groups.getVisitCount();
+            Objects.requireNonNull(groupReadCounter).addReads(0, scannedRowCount);
             for (byte[] group : groups.listRows()) {
                 rows.add(Row.wrapEncoded(group));
             }
@@ -73,7 +82,7 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
 
     /** Returns the number of partitions and entries that {@link #readResult} has examined. */
     int getVisitCount() {
-        return visitCount;
+        return visitCount + (groups == null ? 0 : groups.getVisitCount());
     }
 
     /** Adds the rows of {@code replica}, and returns false to decline the look-up. */
@@ -111,13 +120,10 @@ final class LookUpReader implements Function<PartitionReplica, Boolean> {
             if (keys.exceedsDerivedKeys()) {
                 return false;
             }
-            groups = new GroupSums(keys.lower(), keys.upper(), aggregate.getKeyWidth(), GROUP_LIMITS);
+            groups = new GroupSums(keys.lower(), keys.upper(), timestamp, aggregate.getKeyWidth(), GROUP_LIMITS);
+            groupReadCounter = aggregate.getKeyspace().getReadCounter(false);
         }
-        boolean isAdded =
-                !aggregate.hasOversizedRows(timestamp) && groups.tryAddKeyspace(aggregate.getKeyspace(), timestamp);
-        visitCount += groups.getVisitCount() - scannedRowCount;
-        scannedRowCount = groups.getVisitCount();
-        return isAdded;
+        return !aggregate.hasOversizedRows(timestamp) && groups.tryAddKeyspace(aggregate.getKeyspace());
     }
 
     private boolean scanRange(StoredTable table, DeltaTarget source) {

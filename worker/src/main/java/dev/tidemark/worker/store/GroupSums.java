@@ -19,7 +19,9 @@ public final class GroupSums {
     private final byte[] upperKey;
     private final @Nullable ScanPrefix prefix;
     private final ValueKind.Additive kind;
+    private final long timestamp;
     private final Limits limits;
+    private final List<PendingMemtable> pendingMemtables = new ArrayList<>();
     private final List<Group> groups = new ArrayList<>();
     private final Cursor version = new SingleEntryCursor();
     private long[] pendingSums = new long[0];
@@ -32,18 +34,36 @@ public final class GroupSums {
      *
      * @param maxVisitCount for the keyspaces and the groups of each
      * @param maxBytes for the rows of those groups
-     * @param maxSortedKeyCount for the keys that the memtables of one keyspace have to sort
+     * @param maxSortedKeyCount for the keys that one memtable has to sort
      */
     public record Limits(int maxVisitCount, int maxBytes, int maxSortedKeyCount) {}
 
+    private static final class PendingMemtable {
+        final Memtable memtable;
+        final int keyspaceNumber;
+        int chainEnd;
+
+        /** Null if the memtable must be read in the order of its keys. */
+        int @Nullable [] versions;
+
+        PendingMemtable(Memtable memtable, int keyspaceNumber) {
+            this.memtable = memtable;
+            this.keyspaceNumber = keyspaceNumber;
+        }
+    }
+
     private static final class Group {
         final byte[] key;
-        final long keyPrefix;
+        final long firstKeyWord;
+        final long lastKeyWord;
 
-        /** The value of {@link #keyspaceCount} when a layer last had the key. */
+        /** A chain may also have keys outside the range. */
+        final boolean isSelected;
+
+        /** The number, from 1, of the keyspace whose layer last had the key. */
         int keyspaceNumber;
 
-        /** The start of the encoded row, up to its sums. It is present if {@link #integerSums} is. */
+        /** The start of the encoded row, up to its sums, which the key determines. It is present if {@link #integerSums} is. */
         byte @Nullable [] encodedKeyColumns;
 
         long @Nullable [] integerSums;
@@ -51,14 +71,17 @@ public final class GroupSums {
         /** The sum of the rows that have other types of sums, or that would overflow {@link #integerSums}. */
         byte @Nullable [] otherSum;
 
-        Group(byte[] key, long keyPrefix) {
+        Group(byte[] key, long firstKeyWord, long lastKeyWord, boolean isSelected) {
             this.key = key;
-            this.keyPrefix = keyPrefix;
+            this.firstKeyWord = firstKeyWord;
+            this.lastKeyWord = lastKeyWord;
+            this.isSelected = isSelected;
         }
     }
 
-    /** Selects the groups from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive. */
-    public GroupSums(Bytes lowerKey, Bytes upperKey, int keyWidth, Limits limits) {
+    /** Selects the groups from {@code lowerKey}, inclusive, to {@code upperKey}, exclusive, at {@code timestamp}. */
+    public GroupSums(Bytes lowerKey, Bytes upperKey, long timestamp, int keyWidth, Limits limits) {
+        this.timestamp = timestamp;
         this.lowerKey = lowerKey.getArray();
         this.upperKey = upperKey.getArray();
         this.prefix = ScanPrefix.findInRange(lowerKey, upperKey);
@@ -66,33 +89,54 @@ public final class GroupSums {
         this.limits = limits;
     }
 
-    /** Adds the groups of {@code keyspace}, which has no range deletions, at {@code timestamp}. Returns false past the limits; the sums are then unusable. */
-    public boolean tryAddKeyspace(Keyspace keyspace, long timestamp) {
+    /**
+     * Adds the groups of {@code keyspace}, which has no range deletions. It returns false past the limits, and the sums are then unusable. The caller
+     * needs its pin only during this call, because what is left to {@link #tryFinish} is on the heap.
+     */
+    public boolean tryAddKeyspace(Keyspace keyspace) {
         keyspaceCount++;
         List<Layer> layers = keyspace.selectScannedLayers(timestamp, prefix);
-        int sortedKeyCount = 0;
         for (int index = 0; index < layers.size(); index++) {
-            Layer layer = layers.get(index);
-            if (layer.getMinTimestamp() > timestamp) {
-                continue;
-            }
-            if (layer instanceof Memtable memtable) {
-                if (prefix != null && memtable.findShortChain(prefix) instanceof int[] newestVersions) {
-                    if (!tryAddChain(memtable, newestVersions, timestamp)) {
-                        return false;
-                    }
-                    continue;
-                }
-                sortedKeyCount += memtable.getUnorderedKeyCount(false);
-            }
-            if (sortedKeyCount > limits.maxSortedKeyCount() || !tryAddLayer(layer, timestamp)) {
+            if (layers.get(index) instanceof Memtable memtable) {
+                pendingMemtables.add(new PendingMemtable(memtable, keyspaceCount));
+            } else if (!tryAddLayer(layers.get(index), keyspaceCount)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns the number of groups that each keyspace had, added over the keyspaces. It includes those whose sum is zero. */
+    /**
+     * Adds the memtables of all keyspaces, and returns false past the limits. A read of one memtable is a series of dependent cache misses,
+     * so each step is a loop over all of them, in which those misses overlap.
+     */
+    public boolean tryFinish() {
+        if (prefix != null) {
+            for (PendingMemtable pending : pendingMemtables) {
+                pending.chainEnd = pending.memtable.findChainEnd(prefix);
+            }
+            for (PendingMemtable pending : pendingMemtables) {
+                pending.versions = pending.memtable.listShortChain(pending.chainEnd);
+            }
+            for (PendingMemtable pending : pendingMemtables) {
+                if (pending.versions != null) {
+                    pending.memtable.selectVisibleVersions(pending.versions, timestamp);
+                }
+            }
+        }
+        for (PendingMemtable pending : pendingMemtables) {
+            boolean isAdded = pending.versions != null
+                    ? tryAddVersions(pending, pending.versions)
+                    : pending.memtable.getUnorderedKeyCount(false) <= limits.maxSortedKeyCount()
+                            && tryAddLayer(pending.memtable, pending.keyspaceNumber);
+            if (!isAdded) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns about the number of groups that each keyspace had, added over the keyspaces. It includes those whose sum is zero. */
     public int getVisitCount() {
         return visitCount;
     }
@@ -109,12 +153,12 @@ public final class GroupSums {
         return rows;
     }
 
-    private boolean tryAddChain(Memtable memtable, int[] versions, long timestamp) {
-        memtable.selectVisibleVersions(versions, timestamp);
+    private boolean tryAddVersions(PendingMemtable pending, int[] versions) {
         for (int visible : versions) {
             if (visible != VersionBuffer.NONE) {
-                memtable.loadVersion(visible, version);
-                if (version.compareKey(lowerKey) >= 0 && version.compareKey(upperKey) < 0 && !tryAddEntry(version)) {
+                int keyLength = pending.memtable.loadValueAfterKey(visible, version);
+                Group group = findOrAddGroup(version.value, version.valueOffset - keyLength, keyLength);
+                if (group.isSelected && !tryAddEntry(group, version, pending.keyspaceNumber)) {
                     return false;
                 }
             }
@@ -122,25 +166,24 @@ public final class GroupSums {
         return true;
     }
 
-    private boolean tryAddLayer(Layer layer, long timestamp) {
-        if (prefix != null && !layer.mightContainPrefix(prefix)) {
+    private boolean tryAddLayer(Layer layer, int keyspaceNumber) {
+        if (layer.getMinTimestamp() > timestamp || (prefix != null && !layer.mightContainPrefix(prefix))) {
             return true;
         }
         Cursor entry = layer instanceof DeltaLayer deltas
                 ? deltas.openBoundedCursor(_ -> null)
                 : VisibleCursor.open(layer, timestamp, null);
         for (boolean found = entry.seek(lowerKey); found && entry.compareKey(upperKey) < 0; found = entry.next()) {
-            if (!tryAddEntry(entry)) {
+            if (!tryAddEntry(findOrAddGroup(entry.key, 0, entry.keyLength), entry, keyspaceNumber)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean tryAddEntry(Cursor entry) {
-        Group group = findOrAddGroup(entry);
-        if (group.keyspaceNumber != keyspaceCount) {
-            group.keyspaceNumber = keyspaceCount;
+    private boolean tryAddEntry(Group group, Cursor entry, int keyspaceNumber) {
+        if (group.keyspaceNumber != keyspaceNumber) {
+            group.keyspaceNumber = keyspaceNumber;
             visitCount++;
             byteCount += Math.max(0, entry.valueLength);
         }
@@ -154,28 +197,36 @@ public final class GroupSums {
         return true;
     }
 
-    private Group findOrAddGroup(Cursor entry) {
-        long keyPrefix = Keys.getPrefix(entry.key, 0, entry.keyLength);
+    private Group findOrAddGroup(byte[] array, int offset, int length) {
+        long firstWord = Keys.getPrefix(array, offset, length);
+        long lastWord = length <= Long.BYTES ? 0 : Keys.getPrefix(array, offset + length - Long.BYTES, Long.BYTES);
         for (int index = 0; index < groups.size(); index++) {
             Group group = groups.get(index);
-            if (group.keyPrefix == keyPrefix && entry.compareKey(group.key) == 0) {
+            if (group.lastKeyWord == lastWord
+                    && group.firstKeyWord == firstWord
+                    && group.key.length == length
+                    && (length <= 2 * Long.BYTES || Keys.findMismatch(array, offset, group.key, 0, length) == length)) {
                 return group;
             }
         }
-        groups.add(new Group(entry.copyKey(), keyPrefix));
+        byte[] key = Arrays.copyOfRange(array, offset, offset + length);
+        boolean isSelected = Keys.compare(key, length, lowerKey, lowerKey.length) >= 0
+                && Keys.compare(key, length, upperKey, upperKey.length) < 0;
+        groups.add(new Group(key, firstWord, lastWord, isSelected));
         return groups.getLast();
     }
 
     /** Returns false without any effect on {@code group} if a sum of {@code entry} is no integer, or overflows. */
     private boolean tryAddIntegers(Group group, Cursor entry) {
-        ByteReader reader = new ByteReader(entry.value, entry.valueOffset, entry.valueLength);
-        int sumCount = IntegerSums.skipKeyColumns(reader, kind.keyWidth());
-        long[] previousSums = group.integerSums;
-        if (previousSums == null) {
-            group.encodedKeyColumns = Arrays.copyOfRange(entry.value, entry.valueOffset, reader.getPosition());
-            previousSums = new long[sumCount];
-            group.integerSums = previousSums;
+        if (group.encodedKeyColumns == null) {
+            ByteReader row = entry.readValue();
+            group.integerSums = new long[IntegerSums.skipKeyColumns(row, kind.keyWidth())];
+            group.encodedKeyColumns = Arrays.copyOfRange(entry.value, entry.valueOffset, row.getPosition());
         }
+        int keyBytes = group.encodedKeyColumns.length;
+        ByteReader reader = new ByteReader(entry.value, entry.valueOffset + keyBytes, entry.valueLength - keyBytes);
+        long[] previousSums = Objects.requireNonNull(group.integerSums);
+        int sumCount = previousSums.length;
         long[] sums = pendingSums.length == sumCount ? pendingSums : new long[sumCount];
         for (int index = 0; index < sumCount; index++) {
             if (reader.readByte() != ValueCodec.LONG) {

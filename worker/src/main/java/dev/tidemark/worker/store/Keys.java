@@ -10,20 +10,16 @@ import java.util.Arrays;
 /** Operations on keys that are held in the first bytes of a reusable array. */
 final class Keys {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final HashFunction HASH_FUNCTION = Hashing.farmHashFingerprint64();
 
     private Keys() {}
 
     /** Returns the first 8 bytes, padded with zeros. Keys with different prefixes have the unsigned order of these. */
     static long getPrefix(byte[] array, int offset, int length) {
-        if (length >= Long.BYTES) {
-            return (long) LONGS.get(array, offset);
-        }
-        long prefix = 0;
-        for (int index = 0; index < length; index++) {
-            prefix |= (array[offset + index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
-        }
-        return prefix;
+        return length >= Long.BYTES
+                ? (long) LONGS.get(array, offset)
+                : readShortKey(array, offset, length) & ~(-1L >>> (Byte.SIZE * length));
     }
 
     /** Returns the hash for Bloom filters, which is part of the stored format. */
@@ -45,21 +41,39 @@ final class Keys {
 
     /**
      * Returns the number of leading bytes that are equal, up to {@code length}. Most keys are too short to recover the setup
-     * cost of {@link Arrays#mismatch}, so it compares words where the arrays are long enough, and ignores the excess bytes.
+     * cost of {@link Arrays#mismatch}, so it compares words. The last one overlaps its predecessor, or has excess bytes that it ignores.
      */
     static int findMismatch(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        int lastWordIndex = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
-        int index = 0;
-        for (; index < length && index <= lastWordIndex; index += Long.BYTES) {
+        if (length < Long.BYTES) {
+            long difference = readShortKey(left, leftOffset, length) ^ readShortKey(right, rightOffset, length);
+            return Math.min(length, Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+        }
+        int lastIndex = length - Long.BYTES;
+        for (int index = 0; ; index = Math.min(index + Long.BYTES, lastIndex)) {
             long difference = (long) LONGS.get(left, leftOffset + index) ^ (long) LONGS.get(right, rightOffset + index);
-            if (difference != 0) {
-                return Math.min(length, index + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+            if (difference != 0 || index == lastIndex) {
+                return index + Long.numberOfLeadingZeros(difference) / Byte.SIZE;
             }
         }
-        while (index < length && left[leftOffset + index] == right[rightOffset + index]) {
-            index++;
+    }
+
+    /** Returns a word that starts with {@code length} bytes, which are fewer than 8. Its other bytes are arbitrary. */
+    private static long readShortKey(byte[] array, int offset, int length) {
+        return array.length - offset >= Long.BYTES
+                ? (long) LONGS.get(array, offset)
+                : readLastBytes(array, offset, length);
+    }
+
+    private static long readLastBytes(byte[] array, int offset, int length) {
+        if (length >= Integer.BYTES) {
+            long last = Integer.toUnsignedLong((int) INTS.get(array, offset + length - Integer.BYTES));
+            return (long) (int) INTS.get(array, offset) << Integer.SIZE | last << (Long.SIZE - Byte.SIZE * length);
         }
-        return Math.min(length, index);
+        long word = 0;
+        for (int index = 0; index < length; index++) {
+            word |= (array[offset + index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
+        }
+        return word;
     }
 
     /** Returns {@code buffer}, or a copy of it that holds at least {@code length} bytes. */

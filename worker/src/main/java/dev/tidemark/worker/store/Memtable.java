@@ -195,19 +195,24 @@ public final class Memtable implements Layer {
 
     /** Returns a cursor over at least the keys with {@code prefix}. */
     Cursor openPrefixCursor(ScanPrefix prefix) {
-        if (!(findShortChain(prefix) instanceof int[] newestVersions)) {
+        if (!(listShortChain(findChainEnd(prefix)) instanceof int[] newestVersions)) {
             return openOrderedCursor();
         }
         IntArrays.mergeSort(newestVersions, versions::compareKeys);
         return new ChainCursor(newestVersions);
     }
 
-    /** Returns the newest versions of at least the keys with {@code prefix}, or null if they are many or the prefixes are not indexed. */
-    int @Nullable [] findShortChain(ScanPrefix prefix) {
+    /** Returns the argument of {@link #listShortChain} for {@code prefix}. */
+    int findChainEnd(ScanPrefix prefix) {
+        return prefixTable == null ? PrefixTable.NONE : prefixTable.findLastKeyIndex(prefix);
+    }
+
+    /** Returns the newest versions of at least the keys with one prefix, or null if they are many or the prefixes are not indexed. */
+    int @Nullable [] listShortChain(int chainEnd) {
         if (prefixTable == null) {
             return null;
         }
-        int keyIndex = prefixTable.findLastKeyIndex(prefix);
+        int keyIndex = chainEnd;
         if (keyIndex == PrefixTable.NONE) {
             return IntArrays.EMPTY_ARRAY;
         }
@@ -228,6 +233,12 @@ public final class Memtable implements Layer {
         for (int index = 0; index < newestVersions.length; index++) {
             newestVersions[index] = versions.findVisibleVersion(newestVersions[index], timestamp);
         }
+    }
+
+    /** Loads the value of {@code version}, and returns the length of its key, which directly precedes the value in its array. */
+    int loadValueAfterKey(int version, Cursor cursor) {
+        versions.loadValue(version, cursor);
+        return versions.getKeyLength(version);
     }
 
     void loadVersion(int version, Cursor cursor) {

@@ -90,6 +90,10 @@ final class VersionBuffer {
         return getField(version, PREVIOUS_INSERTION);
     }
 
+    int getKeyLength(int version) {
+        return getField(version, KEY_LENGTH);
+    }
+
     int getKeyIndex(int version) {
         return getField(version, KEY_INDEX);
     }

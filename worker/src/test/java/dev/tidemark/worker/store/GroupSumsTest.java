@@ -35,6 +35,10 @@ class GroupSumsTest {
     private static final List<Object> AMOUNTS = List.of(
             0L, 1L, -1L, 1L, -1L, Long.MAX_VALUE, -Long.MAX_VALUE, new BigDecimal("0.5"), new BigDecimal("-0.5"));
 
+    /** The keys of the last two differ only between their first and last words. */
+    private static final List<String> STATUSES =
+            List.of("", "at depot", "waiting 1 for a truck", "waiting 2 for a truck");
+
     private final List<Change> changes = new ArrayList<>();
     private final List<Keyspace> partitions = new ArrayList<>();
     private RunDirectory directory;
@@ -137,10 +141,11 @@ class GroupSumsTest {
         for (long status = 0; status < 20; status++) {
             addRow(partitions.getFirst(), Row.of(0L, status, 1L, 1L));
         }
-        GroupSums sums =
-                createSums(KeyCodec.encode(0L), new GroupSums.Limits(maxVisitCount, maxBytes, maxSortedKeyCount));
+        GroupSums sums = createSums(
+                KeyCodec.encode(0L), timestamp, new GroupSums.Limits(maxVisitCount, maxBytes, maxSortedKeyCount));
 
-        assertThat(sums.tryAddKeyspace(partitions.getFirst(), timestamp)).isEqualTo(isAnswered);
+        assertThat(sums.tryAddKeyspace(partitions.getFirst()) && sums.tryFinish())
+                .isEqualTo(isAnswered);
     }
 
     @Test
@@ -164,7 +169,7 @@ class GroupSumsTest {
         long depot = random.nextInt(4);
         return Row.of(
                 depot,
-                (long) random.nextInt(depot == 0 ? 40 : 3),
+                depot == 0 ? (Object) (long) random.nextInt(40) : STATUSES.get(random.nextInt(STATUSES.size())),
                 random.nextBoolean() ? 1L : -1L,
                 AMOUNTS.get(random.nextInt(depot == 1 ? AMOUNTS.size() : 5)));
     }
@@ -197,14 +202,14 @@ class GroupSumsTest {
                 .forEach(Keyspace.Compaction::run);
     }
 
-    private static GroupSums createSums(Bytes prefix, GroupSums.Limits limits) {
-        return new GroupSums(prefix, KeyCodec.getPrefixEnd(prefix), KEY_WIDTH, limits);
+    private static GroupSums createSums(Bytes prefix, long readTimestamp, GroupSums.Limits limits) {
+        return new GroupSums(prefix, KeyCodec.getPrefixEnd(prefix), readTimestamp, KEY_WIDTH, limits);
     }
 
     private Map<Bytes, Row> sumGroups(Bytes prefix, long readTimestamp) {
-        GroupSums sums = createSums(prefix, NO_LIMITS);
-        partitions.forEach(keyspace ->
-                assertThat(sums.tryAddKeyspace(keyspace, readTimestamp)).isTrue());
+        GroupSums sums = createSums(prefix, readTimestamp, NO_LIMITS);
+        partitions.forEach(keyspace -> assertThat(sums.tryAddKeyspace(keyspace)).isTrue());
+        assertThat(sums.tryFinish()).isTrue();
         Map<Bytes, Row> rowsByKey = new TreeMap<>();
         for (byte[] encoded : sums.listRows()) {
             Row row = Row.wrapEncoded(encoded);
