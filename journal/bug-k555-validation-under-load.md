@@ -1,11 +1,32 @@
-# K555: validating a foreign key does not finish under full load
-
-**Open.** No fix has been tried.
+# K555: validating a foreign key did not finish under full load
 
 **Found by** the run at full scale, by a model.
 
-**Symptom.** VALIDATE CONSTRAINT of 10 million rows was cancelled after 150 s, beside 400,000 events/s and 6,000 corrections/s. Rewrites and unique indexes were not tried, and probably behave alike.
+**Symptom.** VALIDATE CONSTRAINT of 10 million rows was cancelled after 150 s, beside 400,000 events/s and 6,000 corrections/s. On quieter machines it took 48.7 s, where scans of its tables take 10.1 s.
 
-**Suspected cause,** from reading the code. DDL catches up on one thread. Validation also catches up on updates that change no key of the parent.
+**Causes.** One gateway thread did the whole anti join, because a write used helpers only after many *output* rows. It then caught up on every change of both tables.
 
-**Expected failure.** `KnownScaleIssuesTest.validationOfAForeignKeyIgnoresUpdatesOfOtherColumns` counts those updates. It shows that cost, and not the stall, which needs full scale.
+Unique indexes and rewrites had another fault, which we found by reading. After a catch-up of more than 262,144 keys, the workers validated the whole stage again. Once that takes over 0.65 s,
+an ingest of 400,000 rows/s gives the next catch-up more keys than that, for ever.
+
+**Fixes.**
+
+1. A key that is NOT VALID is already enforced, so no orphan can appear. Outside a transaction, `ViolationCounter` counts the orphans with a parallel query, and the statement then commits only its catalog.
+   It neither catches up nor defers a write. If there is an orphan, or any DDL commits meanwhile, the ordinary check runs: that DDL could have dropped the key, inserted an orphan and added the key again.
+2. Further keys go to a temporary file, and are validated in slices. The whole stage is validated again only if they are a quarter of it.
+
+**Wrong guess.** We expected the gateway's thread to bound rewrites and unique indexes, and planned to let workers evaluate the changes. A profile of a catch-up on 1.5 million insertions, with three nodes on four shared cores:
+
+| Statement | First evaluation of 1.5 million rows | The catch-up and commit | The gateway's thread, for each row |
+|---|---|---|---|
+| CREATE UNIQUE INDEX | 5.0 s | 6.1 s | 0.7 µs |
+| ALTER TYPE | 4.5 s | 5.2 s | At least 1.2 µs |
+| ADD FOREIGN KEY | 11.3 s | 5.9 s | At least 1.6 µs |
+
+The profiles cover the first 4 s. A catch-up stages rows about as fast as the first evaluation, and the workers' sorting bounds both.
+
+**What remains.** A unique index or a rewrite writes every row to three replicas, so it cannot come within three times a scan. ADD FOREIGN KEY without NOT VALID, and a validation inside BEGIN, still catch up on one thread, at 250,000 to 600,000 insertions per second.
+
+**Cost.** A validation that fails, or that meets other DDL, scans twice.
+
+**Tests.** `ConstraintValidationTest` and `CatchUpWorkTest.largeCatchUpValidatesOnlyTheKeysThatItStages`, which fail without their fixes. `KnownScaleIssuesTest.validationOfAForeignKeyIgnoresUpdatesOfOtherColumns` shows the catch-up inside BEGIN, and is expected to fail.

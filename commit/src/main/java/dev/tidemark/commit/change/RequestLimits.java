@@ -52,6 +52,11 @@ public record RequestLimits(int maxRowCount, int maxBytes, int chunkBytes) {
         return maxRowCount / 8;
     }
 
+    /** Returns how many keys one incremental validation of a stage lists. */
+    public int getMaxValidatedKeyCount() {
+        return 32 * maxRowCount;
+    }
+
     SizeBudget createBudget() {
         return new SizeBudget(maxRowCount, maxBytes);
     }

@@ -142,6 +142,7 @@ final class DdlExecutor {
 
     /** Returns false if the later steps must be skipped. */
     private boolean runStep(DdlStep step, boolean last, DdlCommitter committer, Cancellation cancellation) {
+        boolean hasCountedViolations = false;
         while (true) {
             Catalog catalog = resources.coordinator().refreshCatalog(cancellation);
             boolean isUndo = step == undo;
@@ -159,13 +160,25 @@ final class DdlExecutor {
                 return true;
             }
             if (planned.catalog() instanceof Catalog changed) {
+                boolean omitsWrites = !hasCountedViolations
+                        && ViolationCounter.areAllZero(
+                                planned.result().violationCounts(),
+                                catalog,
+                                context,
+                                resources.coordinator(),
+                                cancellation);
+                hasCountedViolations = true;
                 Long writtenCount = committer.commitCatalog(
                         changed,
-                        planned.plans().stream()
-                                .map(plan -> new Statement(_ -> plan, context, null))
-                                .toList(),
+                        omitsWrites
+                                ? List.of()
+                                : planned.plans().stream()
+                                        .map(plan -> new Statement(_ -> plan, context, null))
+                                        .toList(),
                         digest,
-                        latest -> rebaseStep(step, planned, latest, committer),
+                        // Other DDL may have dropped a constraint and added it again, so the writes must then run after
+                        // all.
+                        latest -> omitsWrites ? Optional.empty() : rebaseStep(step, planned, latest, committer),
                         last || planned.result().catalog() == null,
                         cancellation);
                 if (writtenCount == null) {

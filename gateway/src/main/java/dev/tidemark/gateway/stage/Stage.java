@@ -69,8 +69,8 @@ public final class Stage {
     private static final int MIN_WINDOW_CHUNK_COUNT = 6;
     private static final int MAX_WINDOW_CHUNK_COUNT = 32;
 
-    /** With more keys staged since a validation, the next one checks the whole stage. */
-    private static final int MAX_UNVALIDATED_KEY_COUNT = 1 << 18;
+    /** Once the keys staged since a validation exceed the stage's updates divided by this, the next one checks the whole stage. */
+    private static final int UNVALIDATED_SHARE_DIVISOR = 4;
 
     /** Up to this size, a preparation would delay the stage by more than its commit delays the workers. */
     private static final int MAX_UNPREPARED_CHUNK_COUNT = 4;
@@ -119,6 +119,9 @@ public final class Stage {
     /** The keys that have gained a row since {@link #validatedTimestamp}, unless that is 0. */
     private final ListMultimap<TablePartition, Bytes> unvalidatedKeys = ArrayListMultimap.create();
 
+    /** The rest of those keys. */
+    private final SpilledKeys spilledKeys = new SpilledKeys();
+
     private final List<ChunkReference> unsentReferences = new ArrayList<>();
     private final Set<Integer> unverifiedPartitions = new TreeSet<>();
     private @Nullable StagePreparation lastProgressCheck;
@@ -136,6 +139,7 @@ public final class Stage {
     private long pendingBytes;
     private long minLatencyNanos = Long.MAX_VALUE;
     private long unvalidatedBytes;
+    private long updateCount;
 
     private record TablePartition(int tableId, int partition) {}
 
@@ -174,6 +178,7 @@ public final class Stage {
             newKeys.addKey(newKeyTables.computeIfAbsent(update.tableId(), catalog::getTable), update.key());
             newKeyPartitionsByTableId.put(update.tableId(), Topology.getPartition(update.key(), partitionCount));
         }
+        updateCount++;
         if (validatedTimestamp != 0 && update.diff() > 0) {
             addUnvalidatedKey(update);
         }
@@ -202,8 +207,8 @@ public final class Stage {
         changes.chunks().stream()
                 .filter(chunk -> changes.newKeyBounds().containsKey(chunk.tableId()))
                 .forEach(chunk -> newKeyPartitionsByTableId.put(chunk.tableId(), chunk.partition()));
-        clearUnvalidatedKeys();
-        validatedTimestamp = 0;
+        requireFullValidation();
+        updateCount += changes.rowCount();
         buffers.addChanges(changes, chunk -> unsentChunks.add(List.of(chunk)));
         if (changes.reference() != null) {
             addReference(changes.reference());
@@ -380,7 +385,25 @@ public final class Stage {
         }
         validatedTimestamp = timestamp;
         clearUnvalidatedKeys();
-        return null;
+        return restoreSpilledKeys() ? validateChanges(source, timestamp) : null;
+    }
+
+    /** Returns whether another validation must follow. */
+    private boolean restoreSpilledKeys() {
+        try {
+            while (spilledKeys.getKeyCount() > 0 && hasRoomForUnvalidatedKey()) {
+                spilledKeys.pollKeys(this::retainUnvalidatedKey);
+            }
+            return !unvalidatedKeys.isEmpty();
+        } catch (SqlException _) {
+            requireFullValidation();
+            return true;
+        }
+    }
+
+    /** Frees the temporary file, if there is one. */
+    public void releaseResources() {
+        requireFullValidation();
     }
 
     /** Validates {@code tables} concurrently, and returns the error of the first that has one. */
@@ -460,14 +483,35 @@ public final class Stage {
     }
 
     private void addUnvalidatedKey(TableUpdate update) {
-        unvalidatedKeys.put(
-                new TablePartition(update.tableId(), Topology.getPartition(update.key(), partitionCount)),
-                update.key());
-        unvalidatedBytes += UNVALIDATED_KEY_BYTES + update.key().getLength();
-        if (unvalidatedKeys.size() > MAX_UNVALIDATED_KEY_COUNT || unvalidatedBytes > 2L * MAX_BUFFERED_BYTES) {
-            clearUnvalidatedKeys();
-            validatedTimestamp = 0;
+        if (hasRoomForUnvalidatedKey()) {
+            retainUnvalidatedKey(update.key(), update.tableId());
+            return;
         }
+        try {
+            spilledKeys.addKey(update.tableId(), update.key());
+            if (unvalidatedKeys.size() + spilledKeys.getKeyCount() > updateCount / UNVALIDATED_SHARE_DIVISOR) {
+                requireFullValidation();
+            }
+        } catch (SqlException _) {
+            // The stage must take the update even if the temporary file fails.
+            requireFullValidation();
+        }
+    }
+
+    private boolean hasRoomForUnvalidatedKey() {
+        return unvalidatedKeys.size() < stages.limits().getMaxValidatedKeyCount()
+                && unvalidatedBytes < 2L * MAX_BUFFERED_BYTES;
+    }
+
+    private void retainUnvalidatedKey(Bytes key, int tableId) {
+        unvalidatedKeys.put(new TablePartition(tableId, Topology.getPartition(key, partitionCount)), key);
+        unvalidatedBytes += UNVALIDATED_KEY_BYTES + key.getLength();
+    }
+
+    private void requireFullValidation() {
+        clearUnvalidatedKeys();
+        validatedTimestamp = 0;
+        spilledKeys.close();
     }
 
     /** Waits until the updates are in the log, apart from up to {@code maxBufferedBytes}. Those travel in the commit request, which saves a round. */

@@ -556,6 +556,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         limits.memory().close();
         if (stage instanceof Stage current) {
             stages.closeStage(current.getId(), stageCommitted);
+            current.releaseResources();
         }
     }
 

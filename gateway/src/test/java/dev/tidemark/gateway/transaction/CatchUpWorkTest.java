@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.commit.sequencer.SequencerMetrics;
 import dev.tidemark.gateway.statement.CommitReport;
 import java.util.ArrayList;
@@ -124,6 +125,31 @@ class CatchUpWorkTest {
             })
     void workOfJoinWithComputedInputDoesNotGrowWithChangesOfOtherKeys(String write) {
         checkWork(write, 6_000, 200, 9_000);
+    }
+
+    /** One validation lists up to 2,048 keys. Under ingest, each validation of the whole stage would cause the next one. */
+    @Test
+    void largeCatchUpValidatesOnlyTheKeysThatItStages() {
+        Fixture.runScript(1, 0, fixture -> {
+            SimulatedClient batch = fixture.createClient("batch");
+            SimulatedClient writer = fixture.createClient("writer");
+            batch.executeDdl("CREATE TABLE scans (id bigint PRIMARY KEY, code bigint)");
+            batch.executeDdl("CREATE TABLE codes (code bigint PRIMARY KEY)");
+            checkCommit(batch.executeWrite("INSERT INTO scans SELECT k, k FROM " + formatKeys(1, 1, 8_000)));
+            Transaction transaction = batch.runInteractively("INSERT INTO codes SELECT code FROM scans");
+            checkCommit(writer.executeWrite("UPDATE scans SET code = -code WHERE id <= 2500"));
+            List<WorkerProtocol.ValidateStage> validations =
+                    fixture.cluster.getStore().getValidations();
+            validations.clear();
+
+            checkCommit(batch.commitInteractively(transaction));
+
+            assertThat(validations).allMatch(validation -> validation.afterTimestamp() > 0);
+            assertThat(validations.stream()
+                            .flatMap(validation -> validation.stagedKeys().stream())
+                            .distinct())
+                    .hasSize(2_500);
+        });
     }
 
     @Test

@@ -53,6 +53,7 @@ final class SimulatedStore {
     private int hiddenTableReadCount;
     private int historyReadCount;
     private boolean hasExactChangeCounts;
+    private final List<WorkerProtocol.ValidateStage> validations = new ArrayList<>();
 
     SimulatedStore(int partitionCount) {
         this.partitionCount = partitionCount;
@@ -243,7 +244,12 @@ final class SimulatedStore {
         return new WorkerProtocol.Rows(changedIds, List.of(), List.of(), 0);
     }
 
+    List<WorkerProtocol.ValidateStage> getValidations() {
+        return validations;
+    }
+
     WorkerProtocol.Rows validate(WorkerProtocol.ValidateStage request) {
+        validations.add(request);
         TableDefinition table = catalog.getTable(request.tableId());
         Multiset<Bytes> keyCounts = new Multiset<>();
         listRows(table.id(), request.timestamp()).forEach(row -> keyCounts.add(table.encodePrimaryKey(row), 1));

@@ -92,7 +92,8 @@ public final class DdlPlanner {
                             result.writes(),
                             result.notices(),
                             result.undo(),
-                            result.writeCatalog());
+                            result.writeCatalog(),
+                            result.violationCounts());
         };
     }
 
@@ -363,6 +364,7 @@ public final class DdlPlanner {
             PendingTables.checkPresent(catalog, unique.keyTableId());
         }
         return editor.buildResult(table.getValidation().planWrites(table.getTable(), catalog))
-                .withWriteCatalog(catalog);
+                .withWriteCatalog(catalog)
+                .withViolationCounts(table.getValidation().planOrphanCounts(table.getTable(), catalog));
     }
 }

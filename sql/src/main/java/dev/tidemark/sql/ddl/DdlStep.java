@@ -3,6 +3,7 @@ package dev.tidemark.sql.ddl;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +21,30 @@ public interface DdlStep {
      * @param writes are planned against the new catalog and commit with it. If the command tag is {@code SELECT}, their row count is reported.
      * @param undo the step to commit if the next one fails. An earlier step without one has nothing to commit.
      * @param writeCatalog the catalog before the step, if {@code writes} are planned against that instead
+     * @param violationCounts queries of one number each. If there are any, and all return 0 under the catalog before the step, {@code writes}
+     *     have no effect for as long as that catalog lasts, because it makes every other write keep those numbers at 0.
      */
     record Result(
             @Nullable Catalog catalog,
             List<StatementPlan.Write> writes,
             List<SqlError> notices,
             @Nullable DdlStep undo,
-            @Nullable Catalog writeCatalog) {
+            @Nullable Catalog writeCatalog,
+            List<Plan> violationCounts) {
         public Result(
                 @Nullable Catalog catalog,
                 List<StatementPlan.Write> writes,
                 List<SqlError> notices,
                 @Nullable DdlStep undo) {
-            this(catalog, writes, notices, undo, null);
+            this(catalog, writes, notices, undo, null, List.of());
         }
 
         Result withWriteCatalog(Catalog original) {
-            return new Result(catalog, writes, notices, undo, original);
+            return new Result(catalog, writes, notices, undo, original, violationCounts);
+        }
+
+        Result withViolationCounts(List<Plan> queries) {
+            return new Result(catalog, writes, notices, undo, writeCatalog, queries);
         }
     }
 

@@ -17,6 +17,8 @@ import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
+import dev.tidemark.sql.optimizer.Optimizer;
+import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
@@ -80,21 +82,50 @@ final class RowValidation {
                 .toList();
     }
 
+    /** Returns the {@link DdlStep.Result#violationCounts}: none unless it checks only foreign keys that {@code catalog} already enforces. */
+    List<Plan> planOrphanCounts(TableDefinition changed, Catalog catalog) {
+        if (findUniqueConstraint(changed) != null
+                || !violations.isEmpty()
+                || !foreignKeys.stream().allMatch(this::isEnforced)) {
+            return List.of();
+        }
+        return foreignKeys.stream()
+                .<Plan>map(key -> {
+                    PlanningContext planning = new PlanningContext();
+                    Relation orphans = selectOrphans(planning, key, changed, catalog.getTable(key.parentTableId()));
+                    return new Plan.Aggregate(
+                            new Optimizer(planning).createPlan(orphans, List.of()),
+                            List.of(),
+                            List.of(new AggregateCall("count", List.of(), false, null, SqlType.INT8)));
+                })
+                .toList();
+    }
+
+    private boolean isEnforced(ForeignKey key) {
+        return original.foreignKeys().stream()
+                .anyMatch(existing -> existing.withValidation().equals(key.withValidation()));
+    }
+
     private StatementPlan.Write planParentCheck(ForeignKey key, TableDefinition changed, TableDefinition parent) {
         PlanningContext planning = new PlanningContext();
+        Relation orphans = selectOrphans(planning, key, changed, parent);
+        Expression error = new Expression.Raise(key.createMissingParentError(changed.name()), null, SqlType.RECORD);
+        Expression noRow = new Constant(null, SqlType.RECORD);
+        return new BoundWrite(original.id(), orphans, List.of(noRow, noRow, error), null, List.of())
+                .createPlan(planning);
+    }
+
+    private Relation selectOrphans(
+            PlanningContext planning, ForeignKey key, TableDefinition changed, TableDefinition parent) {
         Projection references = selectColumns(planning, original, changed, key.columns());
         Projection parents =
                 selectColumns(planning, parent, parent.id() == changed.id() ? changed : parent, key.parentColumns());
-        Relation orphans = new Relation.Join(
+        return new Relation.Join(
                 Plan.JoinKind.ANTI,
                 Relations.createFilter(
                         references.relation(), Relations.mapAll(references.columns(), Predicates::createIsNotNull)),
                 parents.relation(),
                 EquiCondition.equateAll(references.columns(), parents.columns(), false));
-        Expression error = new Expression.Raise(key.createMissingParentError(changed.name()), null, SqlType.RECORD);
-        Expression noRow = new Constant(null, SqlType.RECORD);
-        return new BoundWrite(original.id(), orphans, List.of(noRow, noRow, error), null, List.of())
-                .createPlan(planning);
     }
 
     private static Projection selectColumns(

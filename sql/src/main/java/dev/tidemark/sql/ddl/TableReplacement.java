@@ -86,7 +86,8 @@ record TableReplacement(
         DdlStep.Result result = editor.buildResult(Relations.concat(
                 List.of(rewrite.planCopy(replaced.getTable(id), replaced, systemCatalog)),
                 validation.planParentChecks(changed, original)));
-        return new DdlStep.Result(restoreViews(replaced, views, id), result.writes(), result.notices(), null, original);
+        return new DdlStep.Result(restoreViews(replaced, views, id), result.writes(), result.notices(), null)
+                .withWriteCatalog(original);
     }
 
     private void checkPermitted() {

@@ -1,0 +1,72 @@
+package dev.tidemark.systemtests.load;
+
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** VALIDATE CONSTRAINT beside writers. */
+class ConstraintValidationTest extends SingleNodeFixture {
+    private static final String VALIDATION = "ALTER TABLE mounts VALIDATE CONSTRAINT mounted";
+    private static final String ADDITION =
+            "ALTER TABLE mounts ADD CONSTRAINT mounted FOREIGN KEY (probe_id) REFERENCES probes NOT VALID";
+    private static final String VALIDATED_COUNT =
+            "SELECT count(*) FROM pg_constraint WHERE conname = 'mounted' AND convalidated";
+    private static final String RESERVATION_COUNTER = "tidemark_sequencer_reservations_total";
+
+    @BeforeEach
+    void createTables() throws SQLException {
+        executeAll(
+                connection,
+                "CREATE TABLE probes (id int PRIMARY KEY, charge int)",
+                "CREATE TABLE mounts (probe_id int)",
+                "INSERT INTO probes SELECT n, 0 FROM generate_series(1, 100000) n",
+                "INSERT INTO mounts SELECT id FROM probes",
+                ADDITION);
+    }
+
+    @Test
+    void validationOfAnEnforcedKeyDefersNoWrite() throws Exception {
+        RepeatedStatements.startSessions(
+                openConnections(2), Duration.ofMillis(1), _ -> "INSERT INTO mounts VALUES (7)");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> readLong(connection, "SELECT count(*) FROM mounts") > 100_100);
+        double reservationCount = sumCounter(cluster, RESERVATION_COUNTER);
+
+        executeAll(connection, VALIDATION);
+
+        assertThat(readLong(connection, VALIDATED_COUNT)).isOne();
+        assertThat(sumCounter(cluster, RESERVATION_COUNTER)).isEqualTo(reservationCount);
+    }
+
+    /** The constraint stays invalid in either order. The delay makes it likely that the orphan arrives during the scan. */
+    @Test
+    void validationFindsAnOrphanFromWhileItsKeyWasDropped() throws Exception {
+        Connection validator = openConnections(1).getFirst();
+        executeAll(
+                connection,
+                "BEGIN",
+                "ALTER TABLE mounts DROP CONSTRAINT mounted",
+                "INSERT INTO mounts VALUES (0)",
+                ADDITION);
+        CompletableFuture<String> validation = CompletableFuture.supplyAsync(
+                () -> executeForOutcome(validator, VALIDATION), Thread::startVirtualThread);
+        Thread.sleep(100);
+
+        String commitOutcome = executeForOutcome(connection, "COMMIT");
+        validation.join();
+
+        assertThat(commitOutcome).matches("(?s)" + SUCCESS + "|40001.*");
+        assertThat(readLong(connection, VALIDATED_COUNT)).isEqualTo(commitOutcome.equals(SUCCESS) ? 0 : 1);
+        assertThat(executeForOutcome(connection, VALIDATION))
+                .startsWith(commitOutcome.equals(SUCCESS) ? "23503" : SUCCESS);
+    }
+}
